@@ -4,39 +4,95 @@
 #   sbatch --nodes=64 --cpus-per-task=32 --time=12:00:00 campaign.sbatch PROGRAM CAMPAIGN_DIRECTORY WORKLOAD [OPTION...]
 #
 # CAMPAIGN_DIRECTORY is on a shared file system. OPTIONs are those of `node`, such as --keep-last 2 --keep-every 400.
-# The data directories are on each node's own disk, under NUDGE_SCRATCH or else TMPDIR.
+# The data directories are on each node's own disk, under NUDGE_SCRATCH or else TMPDIR. They do not outlive the job, and
+# srun kills all tasks when one host reboots, so this script restarts srun until the run has ended and is archived.
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
 #SBATCH --signal=USR1@600
+# shellcheck disable=SC2153,SC2317 # Slurm sets the variables, and other steps call the functions.
+# shellcheck disable=SC2030,SC2031 # archive_former_job changes variables in a subshell, which restores them.
 set -euo pipefail
 
 program=$1
 archive_directory=$2/archive
 secret_file=$2/secret
-control_directory=$2/job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+job_directory=$(realpath --canonicalize-missing "$2")/job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+# Each restart of srun gets a subdirectory instead, since the epilogs of the former tasks may still run.
+control_directory=$job_directory
 script_host=$SLURMD_NODENAME
 shift 2
+node_arguments=("$@")
 data_directory=${NUDGE_SCRATCH:-${TMPDIR:-/tmp}}/nudge-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 
-get_archived_step() { "$program" status --archive "$archive_directory" 2>/dev/null | sed -n 's/^committed_step: //p'; }
+# Of restarts without a new commit, and of interrupted attempts to archive.
+max_retry_count=3
+# The wait before a restart for a host that does not answer, and that Slurm has not marked as down. Several such hosts
+# may have the only copies of a record, so they get twice the default of SlurmdTimeout.
+single_host_timeout_s=20
+multiple_hosts_timeout_s=600
+# A restarted run that has no quorum by then is stopped, so that the next job resumes it on other hosts.
+quorum_timeout_s=120
+min_node_count=3
+
+# Prints 0 for an archive without a step, and fails if the archive is unreadable.
+get_archived_step() {
+  local files status
+  files=$(ls "$archive_directory/") || return
+  [[ $files == *.manifest* ]] || { echo 0 && return; }
+  status=$("$program" status --archive "$archive_directory") || return
+  sed -n 's/^committed_step: //p' <<<"$status"
+}
+
+# Retries for 30 s.
+wait_for_archived_step() {
+  for _ in {1..6}; do
+    get_archived_step && return
+    sleep 5
+  done
+  return 1
+}
 
 mkdir -p "$archive_directory"
 [[ -s $secret_file ]] || (umask 077 && head --bytes 32 /dev/urandom | base64 >"$secret_file")
-first_step=$(get_archived_step) || first_step=0
+# A wrong 0 costs at most one further job.
+first_step=$(wait_for_archived_step) || first_step=0
 
+# Expands Slurm's format 2(x3),1 to one number per line.
+expand_counts() {
+  local group count repeat_count
+  for group in ${1//,/ }; do
+    read -r count repeat_count <<<"${group//[^0-9]/ }"
+    for ((repeat_count = ${repeat_count:-1}; repeat_count > 0; --repeat_count)); do echo "$count"; done
+  done
+}
+
+# The hosts of the current srun, one per line.
+step_hosts=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # Unless sbatch was given a task count, srun would start as many tasks as happen to fit the allocated hosts.
-step_options=(--cpus-per-task="${SLURM_CPUS_PER_TASK:-1}")
 if [[ -z ${SLURM_NTASKS:-} && -z ${SLURM_NTASKS_PER_NODE:-} ]]; then
-  min_cpu_count=$(tr , '\n' <<<"$SLURM_JOB_CPUS_PER_NODE" | sed 's/(.*//' | sort --numeric-sort | sed -n 1p)
-  step_options=(--ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpus-per-task="${SLURM_CPUS_PER_TASK:-$min_cpu_count}")
+  tasks_per_host="1(x$SLURM_JOB_NUM_NODES)"
+  cpus_per_task=${SLURM_CPUS_PER_TASK:-$(expand_counts "$SLURM_JOB_CPUS_PER_NODE" | sort --numeric-sort | sed -n 1p)}
+  layout_options=(--ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1)
+else
+  tasks_per_host=$SLURM_TASKS_PER_NODE
+  cpus_per_task=${SLURM_CPUS_PER_TASK:-1}
+  layout_options=()
 fi
+declare -A task_counts
+while read -r host task_count; do task_counts[$host]=$task_count; done < <(
+  paste <(echo "$step_hosts") <(expand_counts "$tasks_per_host"))
+default_scale=${SLURM_NTASKS:-$((SLURM_JOB_NUM_NODES * ${SLURM_NTASKS_PER_NODE:-1}))}
+
+# The run survives the death of a node or a task, so Slurm must not end the others.
+survival_options=(--no-kill --kill-on-bad-exit=0 --wait=0)
+if [[ $(srun --help) == *--oom-kill-step* ]]; then survival_options+=(--oom-kill-step=0); fi
 
 # The epilog of each task. It tells this script that the run has ended. If the archive is complete and the script's host
 # has failed, which Slurm ignores under --no-kill, it ends the job itself. Slurm kills an epilog after 5 s.
 report_end() {
   local ended_file step archive_state
-  ended_file=$data_directory/$(printf n%02d "$SLURM_PROCID")/ended
+  ended_file=$data_directory/$SLURMD_NODENAME-$SLURM_LOCALID/ended
   [[ -s $ended_file ]] && read -r step archive_state <"$ended_file" || return 0
   if [[ $archive_state != settled ]]; then
     touch "$control_directory/ended"
@@ -66,13 +122,10 @@ has_control_file() { [[ $(ls "$control_directory") == *"$1"* ]]; }
 
 # Also in the epilog. Creates a file in exited-hosts after the last task of this host, however the tasks have ended.
 record_task_exit() {
-  local directory=$control_directory/exited-tasks/$SLURMD_NODENAME group task_count repeat_count host_count=0 files
+  local directory=$control_directory/exited-tasks/$SLURMD_NODENAME task_count files
   mkdir -p "$directory" && touch "$directory/$SLURM_PROCID" || return 0
-  # The format is 2(x3),1. An epilog has the SLURM_GTIDS of the batch script.
-  for group in ${SLURM_STEP_TASKS_PER_NODE//,/ }; do
-    read -r task_count repeat_count <<<"${group//[^0-9]/ }"
-    (((host_count += ${repeat_count:-1}) > SLURM_NODEID)) && break
-  done
+  # An epilog has the SLURM_GTIDS of the batch script.
+  task_count=$(expand_counts "$SLURM_STEP_TASKS_PER_NODE" | sed -n "$((SLURM_NODEID + 1))p")
   files=("$directory"/*)
   ((${#files[@]} == task_count)) || return 0
   touch "$control_directory/exited-hosts/$SLURMD_NODENAME"
@@ -85,11 +138,19 @@ list_job_hosts() {
     scontrol show hostnames "$host_list"
 }
 
-# True if each host of the job has a file in one of the given directories.
+# Prints the lines of $1 that $2 lacks.
+subtract_hosts() { comm -23 <(sort <<<"$1") <(sort <<<"$2"); }
+
+list_remaining_step_hosts() {
+  local hosts
+  hosts=$(list_job_hosts) && comm -12 <(sort <<<"$hosts") <(sort <<<"$step_hosts")
+}
+
+# True if each remaining host of the step has a file in one of the given directories.
 have_all_hosts_reported() {
   local reported_hosts hosts
-  reported_hosts=$(find "$@" -type f -printf '%f\n') && [[ -n $reported_hosts ]] && hosts=$(list_job_hosts) &&
-    [[ -n $hosts && -z $(comm -23 <(sort <<<"$hosts") <(sort <<<"$reported_hosts")) ]]
+  reported_hosts=$(find "$@" -type f -printf '%f\n') && [[ -n $reported_hosts ]] && hosts=$(list_remaining_step_hosts) &&
+    [[ -n $hosts && -z $(subtract_hosts "$hosts" "$reported_hosts") ]]
 }
 
 have_all_hosts_exited() { have_all_hosts_reported "$control_directory/exited-hosts"; }
@@ -114,7 +175,7 @@ has_live_node() {
     status=$(cat "${file%cmdline}status" 2>/dev/null) || continue
     [[ $status == $'Name:\tsrun\n'* || $status == *$'\nState:\t'[Tt]* ]] || is_node_hung "${file//[^0-9]/}" "$status" || result=0
   done < <(grep --files-with-matches --no-messages --null-data --line-regexp --fixed-strings \
-    --regexp="$data_directory" /proc/[0-9]*/cmdline)
+    -e "$data_directory" /proc/[0-9]*/cmdline)
   return "$result"
 }
 
@@ -165,9 +226,8 @@ monitor_host() {
       continue
     fi
     if have_all_hosts_exited || { has_control_file ended && are_all_hosts_idle; }; then
-      step=$(set -o pipefail && get_archived_step)
-      # SIGTERM also ends the commands above (status 143), which invalidates their results.
-      (($? == 143 || is_interrupted)) || end_job_without_script "${step:-0}"
+      # SIGTERM also ends these commands, which invalidates their results.
+      if step=$(get_archived_step) && ((!is_interrupted)); then end_job_without_script "$step"; fi
     fi
   done
 }
@@ -176,37 +236,78 @@ monitor_host() {
 write_control_script() {
   {
     echo '#!/usr/bin/env bash'
-    declare -p PATH program archive_directory data_directory control_directory first_step script_host
+    declare -p PATH program archive_directory data_directory control_directory first_step script_host step_hosts
     declare -f
     echo "$2"
-  } >"$control_directory/$1"
-  chmod +x "$control_directory/$1"
+  } >"$control_directory/$1" && chmod +x "$control_directory/$1"
+}
+
+# Runs the command in $3... once on each host of $2, as a step named $1 that takes no resources from that of the nodes.
+run_on_hosts() {
+  local host_count
+  host_count=$(wc --lines <<<"$2")
+  srun "${survival_options[@]}" --overlap --mem=0 --job-name="$1" --nodelist="${2//$'\n'/,}" --nodes="$host_count" \
+    --ntasks="$host_count" --ntasks-per-node=1 --cpus-per-task=1 --input=none "${@:3}" 2>/dev/null
+}
+
+# A reboot also ends this step, and may spare that of the nodes.
+run_host_monitors() {
+  local hosts=$step_hosts
+  while true; do
+    run_on_hosts monitor "$hosts" bash "$control_directory/monitor" >/dev/null || true
+    until sleep 5 && hosts=$(list_remaining_step_hosts); do :; done
+  done
+}
+
+# Waits up to 30 s until the directory $1 has $2 files, which the tasks of the step $3 create.
+wait_for_step_start() {
+  for _ in {1..300}; do
+    (($(find "$1" -type f | wc --lines) < $2)) || return 0
+    sleep 0.1
+  done
+  echo "warning: the step $3 has not started on all hosts within 30 s" >&2
 }
 
 start_host_monitors() {
-  local files
   if ((SLURM_JOB_NUM_NODES == 1)); then
     answer_idle_queries &
     return
   fi
-  write_control_script monitor monitor_host
-  # With --overlap and --mem=0, this step takes no resources from that of the nodes.
-  SLURM_PTY_PORT=0 srun "${survival_options[@]}" --overlap --mem=0 --job-name=monitor --ntasks="$SLURM_JOB_NUM_NODES" \
-    --ntasks-per-node=1 --cpus-per-task=1 bash "$control_directory/monitor" &>/dev/null &
-  for _ in {1..300}; do
-    files=("$control_directory"/monitors/*)
-    ((${#files[@]} < SLURM_JOB_NUM_NODES)) || return 0
-    sleep 0.1
-  done
-  echo "warning: the monitor step has not started on all hosts within 30 s" >&2
+  run_host_monitors &
+  wait_for_step_start "$control_directory/monitors" "$(wc --lines <<<"$step_hosts")" monitor
 }
 
+# Slurm sends a stop signal once, to the steps that exist then. This one has no other host, so it outlives a reboot.
+record_stop_signal() {
+  trap 'is_signalled=1' USR1 INT TERM
+  touch "$job_directory/listeners/$SLURMD_NODENAME"
+  until ((${is_signalled:-0})) && touch "$NUDGE_STOP_FILE"; do sleep 0.2; done
+}
+
+is_stop_requested() { [[ -e $NUDGE_STOP_FILE ]]; }
+
+# Prints a command for `bash -c` that calls the function $1. It does not depend on the campaign directory.
+format_call() {
+  declare -p program data_directory job_directory
+  declare -f "$1"
+  echo "$1"
+}
+
+# $1 is the process id of srun.
 wait_for_end() {
+  local start_time_s=$SECONDS
   until have_all_hosts_exited; do
     for _ in {1..60}; do
       has_control_file ended && return 0
       sleep 0.5
     done
+    ((restart_count > 0)) || continue
+    if ((SECONDS - start_time_s >= quorum_timeout_s)) && has_control_file heartbeat-paused &&
+      ! has_control_file heartbeat-running; then
+      touch "$NUDGE_STOP_FILE" || true
+    fi
+    # For nodes that have started between the signal and the creation of the file, too.
+    if is_stop_requested; then kill -USR1 "$1"; fi
   done
 }
 
@@ -231,7 +332,7 @@ wait_for_live_nodes() {
 
 # Ends the tasks that outlast the run, such as a frozen one. Nodes stay while a consumer reads.
 cancel_remaining_tasks() {
-  wait_for_end
+  wait_for_end "$1"
   touch "$control_directory/acknowledged" || true
   # A node without a quorum can't rule out that others hold steps that are not archived. srun forwards the signal.
   has_control_file settled || kill -USR1 "$1"
@@ -242,33 +343,176 @@ cancel_remaining_tasks() {
   kill "$1"
 }
 
-mkdir -p "$control_directory"/{exited-tasks,exited-hosts,monitors,queries}
-write_control_script epilog 'record_task_exit; report_end'
-# Nodes that stop without a quorum write `ended` only after all nodes have ceased to update the files with this prefix.
-NUDGE_HEARTBEAT_FILE=$(realpath "$control_directory")/heartbeat
-export NUDGE_HEARTBEAT_FILE
+prepare_control_directory() {
+  mkdir -p "$control_directory"/{exited-tasks,exited-hosts,monitors,queries} &&
+    write_control_script epilog 'record_task_exit; report_end' && write_control_script monitor monitor_host
+}
 
-# The run survives the death of a node or a task, so Slurm must not end the others. Without SLURM_PTY_PORT, srun
-# cancels all tasks when a host that has rebooted resets its I/O connection.
-survival_options=(--no-kill --kill-on-bad-exit=0 --wait=0)
-if [[ $(srun --help) == *--oom-kill-step* ]]; then survival_options+=(--oom-kill-step=0); fi
-start_host_monitors
-monitor_pid=$!
-SLURM_PTY_PORT=0 srun "${survival_options[@]}" --task-epilog="$(realpath "$control_directory/epilog")" \
-  "${step_options[@]}" "$program" node "$@" \
-  --default-scale "${SLURM_NTASKS:-$((SLURM_JOB_NUM_NODES * ${SLURM_NTASKS_PER_NODE:-1}))}" \
-  --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" &
-srun_pid=$!
-cancel_remaining_tasks "$srun_pid" &
-exit_code=0
-wait "$srun_pid" || exit_code=$?
-kill $! "$monitor_pid" 2>/dev/null || true
+# Runs the nodes on step_hosts with layout_options, and sets exit_code.
+run_nodes() {
+  local monitor_pid srun_pid
+  until prepare_control_directory; do sleep 5; done
+  # Nodes that stop without a quorum write `ended` only after all nodes have ceased to update the files with this prefix.
+  export NUDGE_HEARTBEAT_FILE=$control_directory/heartbeat
+  start_host_monitors
+  monitor_pid=$!
+  # A stop signal must not kill a node before it has installed its handler.
+  srun "${survival_options[@]}" --job-name=nodes --task-epilog="$control_directory/epilog" "${layout_options[@]}" \
+    --cpus-per-task="$cpus_per_task" bash -c 'trap "" USR1 INT TERM && exec "$@"' bash \
+    "$program" node "${node_arguments[@]}" --default-scale "$default_scale" \
+    --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" &
+  srun_pid=$!
+  cancel_remaining_tasks "$srun_pid" &
+  exit_code=0
+  wait "$srun_pid" || exit_code=$?
+  kill $! "$monitor_pid" 2>/dev/null || true
+}
+
+# True if no task of the last srun was killed, lost with its host or never started.
+have_all_nodes_exited_normally() {
+  ((exit_code < 128)) && [[ -z $(subtract_hosts "$step_hosts" "$(ls "$control_directory/exited-hosts")") ]]
+}
+
+# Kills the steps whose name matches the regular expression $1.
+kill_steps() {
+  squeue --steps --noheader --format='%i %j' --jobs "$SLURM_JOB_ID" | awk -v name="^($1)$" '$2 ~ name {print $1}' |
+    xargs --no-run-if-empty scancel --signal=KILL 2>/dev/null || true
+}
+
+# Prints "HOST STATE STEP" for this host's data directories, where STATE is that of `status`, empty or unreadable.
+report_disk() {
+  local logs=("$data_directory/$SLURMD_NODENAME"-[0-9]*/control.log) status
+  if [[ ! -e ${logs[0]} ]]; then
+    echo "$SLURMD_NODENAME empty 0"
+  elif status=$(timeout 60 "$program" status --data-dir "${logs[@]%/*}"); then
+    echo "$SLURMD_NODENAME $(sed -n 's/^\(state\|committed_step\): //p' <<<"$status" | paste --serial --delimiters=' ')"
+  else
+    echo "$SLURMD_NODENAME unreadable 0"
+  fi
+}
+
+# Prints the report_disk of each host of $1 that answers. One that does not makes srun cancel the tasks of the others,
+# so those are asked again, each in a step of its own.
+query_disks() {
+  local command=(--time=2 bash -c "$(format_call report_disk)") reports host job_count=0
+  reports=$(run_on_hosts probe "$1" "${command[@]}") || true
+  if [[ -n $reports ]]; then echo "$reports"; fi
+  for host in $(subtract_hosts "$1" "$(cut --delimiter=' ' --fields=1 <<<"$reports")"); do
+    if ((job_count++ >= 32)); then wait -n || true; fi
+    run_on_hosts probe "$host" "${command[@]}" &
+  done
+  wait
+}
+
+# Prints one line for each task of the hosts $1.
+list_task_hosts() {
+  local host index
+  for host in $1; do
+    for ((index = 0; index < ${task_counts[$host]}; ++index)); do echo "$host"; done
+  done
+}
+
+# Waits until the job's hosts answer or are down, or a stop is requested. Sets step_hosts and disk_reports.
+wait_for_hosts() {
+  local start_time_s=$SECONDS job_hosts missing_count timeout_s
+  for ((; ; )); do
+    # Tasks that srun could not reach would keep their directories locked.
+    kill_steps 'nodes|monitor'
+    if job_hosts=$(list_job_hosts) && disk_reports=$(query_disks "$job_hosts") && [[ -n $disk_reports ]]; then
+      step_hosts=$(grep --line-regexp --fixed-strings --file=<(cut --delimiter=' ' --fields=1 <<<"$disk_reports") <<<"$job_hosts")
+      missing_count=$(subtract_hosts "$job_hosts" "$step_hosts" | wc --lines)
+      timeout_s=$multiple_hosts_timeout_s
+      if ((missing_count == 1 && $(list_task_hosts "$step_hosts" | wc --lines) >= min_node_count)); then
+        timeout_s=$single_host_timeout_s
+      fi
+      if ((missing_count == 0 || SECONDS - start_time_s >= timeout_s)) || is_stop_requested; then return; fi
+    fi
+    sleep 2
+  done
+}
+
+get_disk_step() { cut --delimiter=' ' --fields=3 <<<"$disk_reports" | sort --numeric-sort | tail --lines=1; }
+
+# An unreadable archive or data directory does not rule them out.
+has_unarchived_commits() {
+  local archived_step
+  [[ $disk_reports == *' unreadable '* ]] || ! archived_step=$(wait_for_archived_step) ||
+    (($(get_disk_step) > archived_step))
+}
+
+request_stop() { until touch "$NUDGE_STOP_FILE"; do sleep 5; done; }
+
+# Chooses the hosts of the next srun. If the run can't or must not continue, it also requests a stop, so that those nodes
+# only archive their disks, and returns false if they have nothing to archive. $1 is the cause, for the log.
+choose_next_step() {
+  local task_hosts task_count
+  wait_for_hosts
+  task_hosts=$(list_task_hosts "$step_hosts")
+  task_count=$(wc --lines <<<"$task_hosts")
+  if (($(get_disk_step) > disk_step)); then disk_step=$(get_disk_step) retry_count=0; fi
+  if ((++retry_count > max_retry_count)); then
+    echo "no step was committed in $max_retry_count restarts of srun" >&2
+    request_stop
+  elif ((task_count < min_node_count)) || [[ $disk_reports =~ \ (finished|failed)\  ]]; then
+    request_stop
+  fi
+  if is_stop_requested; then
+    has_unarchived_commits || return 1
+    ((++archive_attempt_count))
+  fi
+  echo "$1; restarting $task_count nodes, whose disks have step $disk_step" >&2
+  control_directory=$job_directory/restart-$((++restart_count))
+  # Each host keeps its task count, and so its directories. Slurm may still count the former step's resources as used.
+  unset SLURM_NTASKS_PER_NODE
+  layout_options=(--overlap --distribution=arbitrary --nodelist="${task_hosts//$'\n'/,}" --ntasks="$task_count"
+    --nodes="$(wc --lines <<<"$step_hosts")")
+}
+
+# Returns false if the end of the last srun is final.
+prepare_restart() {
+  local has_exited_normally=0
+  ! has_control_file settled || return 1
+  if have_all_nodes_exited_normally; then has_exited_normally=1; fi
+  ((archive_attempt_count < (has_exited_normally ? 1 : max_retry_count))) || return 1
+  if ((has_exited_normally)) || has_control_file ended; then request_stop; fi
+  choose_next_step "srun exited with code $exit_code"
+}
+
+run_nodes_until_end() {
+  run_nodes
+  while prepare_restart; do run_nodes; done
+}
+
+# Slurm itself requeues a job that is preempted or whose script's host has rebooted, and may kill the nodes before they
+# have archived. This does it for them, if all but 2 of this job's hosts still have their directories.
+archive_former_job() (
+  data_directory=${data_directory%-*}-$((SLURM_RESTART_COUNT - 1))
+  job_directory=$job_directory/former-job
+  NUDGE_STOP_FILE=$job_directory/stop
+  disk_reports=$(query_disks "$step_hosts")
+  disk_count=$(grep --count --invert-match --regexp=' empty ' --regexp='^$' <<<"$disk_reports") || return 0
+  ((disk_count >= SLURM_JOB_NUM_NODES - 2)) && has_unarchived_commits && mkdir "$job_directory" || return 0
+  request_stop
+  if choose_next_step "the former job has left unarchived commits"; then run_nodes_until_end; fi
+  kill_steps monitor
+)
+
+mkdir -p "$job_directory/listeners"
+# The nodes keep their directories and ports across the steps of this job. They stop at once if the file exists.
+export NUDGE_STOP_FILE=$job_directory/stop NUDGE_RESTARTABLE_STEP=1
+run_on_hosts stop-signal "$script_host" bash -c "$(format_call record_stop_signal)" &
+wait_for_step_start "$job_directory/listeners" 1 stop-signal
+
+restart_count=0 retry_count=0 archive_attempt_count=0 disk_step=$first_step
+if ((${SLURM_RESTART_COUNT:-0} > 0)); then archive_former_job || true; fi
+run_nodes_until_end
+kill_steps stop-signal
 # The epilog of a cancelled task may still create files.
-rm -rf "$control_directory" || true
+rm -rf "$job_directory" || true
 
 # srun returns the worst exit code of its tasks, so one killed task hides the outcome. A job that advanced the archive
 # is therefore requeued. If the run has finished or fails again, the next job ends without advancing it.
-last_step=$(get_archived_step) || last_step=0
+last_step=$(wait_for_archived_step) || last_step=0
 if ((exit_code != 0 && last_step > first_step)); then
   echo "archived step $last_step; requeueing job $SLURM_JOB_ID" >&2
   scontrol requeue "$SLURM_JOB_ID"

@@ -7,22 +7,23 @@ import shutil
 import signal
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, ProcessGroup,
                              compute_reference, get_status, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
-from slurm_cluster import MAY_CREATE_CGROUPS, SlurmCluster, enable_reset_on_close
+from slurm_cluster import MAY_CREATE_CGROUPS, SlurmCluster
 
 
 def serve_slurm(processes: ProcessGroup, network: IsolatedNetwork | None = None,
-                limits_memory: bool = False) -> Iterator[SlurmCluster]:
+                **options: Any) -> Iterator[SlurmCluster]:
     with tempfile.TemporaryDirectory(prefix="nudge-slurm-") as directory:
         os.chmod(directory, 0o711)
-        cluster = SlurmCluster(processes, Path(directory), network, limits_memory)
+        cluster = SlurmCluster(processes, Path(directory), network, **options)
         yield cluster
         cluster.cancel_jobs()
         processes.close()
@@ -54,14 +55,24 @@ def secret_file(tmp_path: Path) -> Path:
     return path
 
 
-def start_campaign(slurm: SlurmCluster, directory: Path, program: Path, *options: str) -> list[dict]:
-    """Returns the nodes of `status` after the first commits."""
+def submit_campaign(slurm: SlurmCluster, directory: Path, program: Path, options: Sequence[str],
+                    node_arguments: Sequence[object]) -> str:
+    """Returns the job's id."""
     slurm.environment["NUDGE_SCRATCH"] = str(directory / "scratch")
-    job_id = slurm.run_command("sbatch", "--parsable", *options, "--time=60", f"--output={directory}/job.log",
-                               REPOSITORY / "scripts" / "campaign.sbatch", program, directory, SMALL_WORKLOAD,
-                               "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2, "--keep-every", 20)
-    wait_until(lambda: list((directory / "archive").glob("*.manifest")), "a step is archived")
+    return slurm.run_command("sbatch", "--parsable", *options, "--time=60", f"--output={directory}/job.log",
+                             REPOSITORY / "scripts" / "campaign.sbatch", program, directory, *node_arguments)
+
+
+def start_campaign(slurm: SlurmCluster, directory: Path, program: Path, *options: str,
+                   keep_every: int = 20) -> list[dict]:
+    """Returns the nodes of `status` after the first commits."""
+    job_id = submit_campaign(slurm, directory, program, options, [
+        SMALL_WORKLOAD, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2, "--keep-every", keep_every])
     location = ["--data-dir", directory / "scratch" / f"nudge-{job_id}-0"]
+    if keep_every < ENDLESS_STEP_COUNT:
+        wait_until(lambda: list((directory / "archive").glob("*.manifest")), "a step is archived")
+    else:
+        wait_until(lambda: list(directory.glob("scratch/*/*/*.segment")), "a record is stored")
     return json.loads(slurm.run_command(NUDGE, "status", *location, "--json"))["nodes"]
 
 
@@ -128,17 +139,24 @@ def test_oom_kill_ends_only_one_node(four_hosts: SlurmCluster, tmp_path: Path) -
     wait_until(lambda: get_status("--archive", tmp_path / "archive")["committed_step"] > archived_step + 20,
                "the other nodes archive further steps")
     status = four_hosts.run_command(NUDGE, "status", "--json", "--data-dir", *tmp_path.glob("scratch/*"))
-    assert [node["name"] for node in json.loads(status)["nodes"]] == [f"n0{rank}" for rank in range(7)]
+    assert [node["name"] for node in json.loads(status)["nodes"]] == [
+        f"h{rank // 2}-{rank % 2}" for rank in range(7)]
 
 
 def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:
-    """Returns the process id of each task of the job's srun, by rank."""
+    """Returns the process id of each task of the job's last step, by rank."""
     rows = [line.split() for line in slurm.run_command("scontrol", "listpids", job_id).splitlines()[1:]]
-    return {int(rank): int(pid) for pid, _, step, _, rank in rows if step.isdigit() and rank.isdigit()}
+    tasks = sorted((int(step), int(rank), int(pid)) for pid, _, step, _, rank in rows if (step + rank).isdigit())
+    return {rank: pid for step, rank, pid in tasks if step == tasks[-1][0]}
 
 
 def list_node_pids(slurm: SlurmCluster, host_index: int) -> list[int]:
-    return [pid for pid in slurm.list_host_pids(host_index) if Path(f"/proc/{pid}/exe").resolve() == NUDGE.resolve()]
+    pids = []
+    for pid in slurm.list_host_pids(host_index):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if NUDGE.samefile(f"/proc/{pid}/exe"):
+                pids.append(pid)
+    return pids
 
 
 def get_job_id(slurm: SlurmCluster) -> str:
@@ -146,7 +164,7 @@ def get_job_id(slurm: SlurmCluster) -> str:
 
 
 def query_third_node(slurm: SlurmCluster, directory: Path, job_id: str) -> dict:
-    data_directory = directory / "scratch" / f"nudge-{job_id}-0" / "n02"
+    data_directory = directory / "scratch" / f"nudge-{job_id}-0" / ("h2-0" if slurm.network else "localhost-2")
     return json.loads(slurm.run_command(NUDGE, "status", "--json", "--data-dir", data_directory))
 
 
@@ -178,10 +196,7 @@ def test_job_with_a_frozen_task_is_requeued(slurm: SlurmCluster, tmp_path: Path,
 
 def test_job_survives_a_host_that_resets_its_connections(four_hosts: SlurmCluster, tmp_path: Path) -> None:
     start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=4")
-    for pid in four_hosts.list_host_pids(3):
-        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
-            enable_reset_on_close(pid)
-            os.kill(pid, signal.SIGKILL)
+    four_hosts.reset_hosts(3)
     four_hosts.run_command("scontrol", "update", "NodeName=h3", "State=DOWN", "Reason=reboot")
     check_stop_requeues_job(four_hosts, tmp_path, 3)
 
@@ -196,6 +211,162 @@ def fail_host(slurm: SlurmCluster, host_index: int) -> None:
         if signal_number == signal.SIGSTOP:
             slurm.network.hosts[host_index].run_ip_commands("link set eth0 down")
     slurm.run_command("scontrol", "update", f"NodeName=h{host_index}", "State=DOWN", "Reason=failure")
+
+
+class WatchedCampaign:
+    """A job with a client on the addresses of its first nodes. Only a stop archives its last step."""
+
+    def __init__(self, slurm: SlurmCluster, directory: Path, *options: str, program: Path = NUDGE) -> None:
+        self.slurm, self.directory = slurm, directory
+        nodes = start_campaign(slurm, directory, program, *options, keep_every=ENDLESS_STEP_COUNT)
+        self.scale = len(nodes)
+        self.job_id = get_job_id(slurm)
+        addresses = ",".join(node["address"] for node in nodes)
+        self.location = ["--connect", addresses, "--secret-file", directory / "secret"]
+        self.watch = slurm.processes.start_process(*slurm.command_prefix, NUDGE, "watch", *self.location)
+        self.watch.wait_for_lines(10)
+
+    def read_log(self) -> str:
+        return (self.directory / "job.log").read_text()
+
+    def erase_disk(self, host_index: int) -> None:
+        for path in self.directory.glob(f"scratch/*/h{host_index}-*"):
+            shutil.rmtree(path)
+
+    def wait_for_restart(self, restart_count: int, node_names: list[str]) -> None:
+        """Also waits until the client gets further steps."""
+        wait_until(lambda: self.read_log().count("; restarting") >= restart_count, "srun is restarted")
+        self.watch.wait_for_more_lines()
+        wait_until(lambda: node_names == sorted(node["name"] for node in json.loads(
+            self.slurm.run_command(NUDGE, "status", "--json", *self.location))["nodes"]), f"{node_names} run")
+
+    def check_archive_has_all_commits(self) -> None:
+        wait_until(lambda: self.slurm.get_job_state(self.job_id) not in ("RUNNING", "COMPLETING"), "the job has ended")
+        lines = self.watch.read_lines()
+        archived_lines = run_nudge("watch", "--archive", self.directory / "archive").stdout.splitlines()
+        assert archived_lines[:len(lines)] == lines
+        assert archived_lines == compute_reference(SMALL_WORKLOAD, self.scale, len(archived_lines))
+        run_nudge("verify", "--archive", self.directory / "archive")
+        assert self.slurm.get_job_state(self.job_id) == "PENDING"
+
+    def stop_and_check_archive(self) -> None:
+        self.slurm.run_command("scancel", "--signal=USR1", self.job_id)
+        self.check_archive_has_all_commits()
+
+
+@pytest.mark.parametrize("four_hosts", [{"kill_wait_s": 2}], indirect=True)
+def test_job_continues_after_two_reboots_in_a_row(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    for restart_count, host_index in enumerate([3, 1], 1):
+        four_hosts.reset_hosts(host_index)
+        if host_index == 1:
+            campaign.erase_disk(host_index)
+        four_hosts.start_slurmd(host_index, "-b")
+        campaign.wait_for_restart(restart_count, ["h0-0", "h1-0", "h2-0", "h3-0"])
+    campaign.stop_and_check_archive()
+
+
+@pytest.mark.parametrize("four_hosts", [{"return_to_service": 0}], indirect=True)
+def test_nodes_keep_their_directories_when_slurm_removes_a_rebooted_host(four_hosts: SlurmCluster,
+                                                                         tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4", "--ntasks=14")
+    names = [path.name for path in sorted(tmp_path.glob("scratch/*/*"))]
+    four_hosts.reset_hosts(1)
+    four_hosts.start_slurmd(1, "-b")
+    campaign.wait_for_restart(1, [name for name in names if not name.startswith("h1")])
+    campaign.stop_and_check_archive()
+
+
+@pytest.mark.parametrize("four_hosts", [{"kill_wait_s": 2}], indirect=True)
+def test_job_continues_without_a_host_that_does_not_return(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    four_hosts.reset_hosts(1)
+    campaign.wait_for_restart(1, ["h0-0", "h2-0", "h3-0"])
+    four_hosts.run_command("scontrol", "update", "NodeName=h1", "State=DOWN", "Reason=failure")
+    campaign.stop_and_check_archive()
+
+
+@pytest.mark.parametrize("four_hosts", [{"return_to_service": 0}], indirect=True)
+def test_two_remaining_nodes_archive_their_disks(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    four_hosts.reset_hosts(1, 2)
+    for host_index in (1, 2):
+        four_hosts.start_slurmd(host_index, "-b")
+    campaign.check_archive_has_all_commits()
+
+
+@pytest.mark.parametrize("four_hosts", [{"kill_wait_s": 2}], indirect=True)
+def test_stop_signal_between_two_steps_is_not_lost(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4", "--ntasks-per-node=3")
+    four_hosts.reset_hosts(3)
+    wait_until(lambda: not any(list_node_pids(four_hosts, index) for index in range(3)), "srun has killed the nodes")
+    four_hosts.run_command("scancel", "--signal=USR1", campaign.job_id)
+    four_hosts.start_slurmd(3, "-b")
+    campaign.check_archive_has_all_commits()
+
+
+def test_reboot_of_the_host_of_the_script_loses_no_commit(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    # Otherwise srun has the time to kill the tasks when its parent dies.
+    four_hosts.network.hosts[0].run_ip_commands("link set eth0 down")
+    four_hosts.reset_hosts(0)
+    four_hosts.network.hosts[0].run_ip_commands("link set eth0 up")
+    # Slurm misses the script only in a job that is older than BatchStartTimeout plus MessageTimeout.
+    time.sleep(21)
+    four_hosts.start_slurmd(0, "-b")
+    campaign.check_archive_has_all_commits()
+
+
+def test_requeued_job_archives_the_disks_of_the_former_one(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    # The suspended script does not restart the nodes, so the job ends between two steps.
+    for pid in four_hosts.list_host_pids(0):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if b"slurm_script" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, signal.SIGSTOP)
+    for host_index in range(4):
+        os.kill(list_node_pids(four_hosts, host_index)[0], signal.SIGKILL)
+    wait_until(lambda: not any(list_node_pids(four_hosts, index) for index in range(4)), "the nodes are dead")
+    campaign.erase_disk(0)
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    wait_until(lambda: four_hosts.get_job_state(campaign.job_id) == "PENDING", "the job is requeued")
+    step_count = len(campaign.watch.read_lines())
+    assert not list(tmp_path.glob("archive/*.manifest"))
+    four_hosts.run_command("scontrol", "update", f"JobId={campaign.job_id}", "StartTime=now+2")
+    wait_until(lambda: list(tmp_path.glob(f"scratch/nudge-{campaign.job_id}-1/*/*.segment")), "the next job runs")
+    assert get_status("--archive", tmp_path / "archive")["committed_step"] >= step_count
+    campaign.stop_and_check_archive()
+
+
+def test_restarts_without_a_commit_are_bounded(slurm: SlurmCluster, tmp_path: Path) -> None:
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1" = node -a -e {tmp_path}/trigger -a ! -e "$NUDGE_STOP_FILE" ] &&\n'
+                       f'kill -KILL $$\nexec {NUDGE} "$@"\n')
+    wrapper.chmod(0o755)
+    campaign = WatchedCampaign(slurm, tmp_path, "--ntasks=3", program=wrapper)
+    (tmp_path / "trigger").touch()
+    for pid in list_task_pids(slurm, campaign.job_id).values():
+        os.kill(pid, signal.SIGKILL)
+    campaign.check_archive_has_all_commits()
+    assert "no step was committed in 3 restarts" in campaign.read_log()
+
+
+@pytest.mark.parametrize("arguments", [["missing.toml"], [SMALL_WORKLOAD, "--unknown-option"]])
+def test_refused_input_is_not_restarted(slurm: SlurmCluster, tmp_path: Path, arguments: list[object]) -> None:
+    job_id = submit_campaign(slurm, tmp_path, NUDGE, ["--ntasks=3"], arguments)
+    wait_until(lambda: slurm.get_job_state(job_id) == "FAILED", "the job has failed")
+    assert "restarting" not in (tmp_path / "job.log").read_text()
+
+
+@pytest.mark.parametrize("failure", ["exception", "abort"])
+def test_failed_run_is_not_restarted(slurm: SlurmCluster, tmp_path: Path, failure: str) -> None:
+    slurm.environment["NUDGE_TEST_FAILURE"] = failure
+    job_id = submit_campaign(slurm, tmp_path, BINARY_DIRECTORY / "crashing_application", ["--ntasks=3"], [])
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING" and list(tmp_path.glob("archive/*.manifest")),
+               "the steps before the failure are archived")
+    slurm.run_command("scontrol", "update", f"JobId={job_id}", "StartTime=now+2")
+    wait_until(lambda: slurm.get_job_state(job_id) == "FAILED", "the second job has failed")
+    assert "restarting" not in (tmp_path / "job.log").read_text()
 
 
 def test_job_is_requeued_without_the_host_of_its_script(four_hosts: SlurmCluster, tmp_path: Path) -> None:
@@ -283,11 +454,11 @@ def stop_fourth_node_alone(slurm: SlurmCluster, directory: Path, program: Path) 
     pids = list_task_pids(slurm, job_id)
     for rank in range(3):
         os.kill(pids[rank], signal.SIGSTOP)
+    data_directory = directory / f"scratch/nudge-{job_id}-0/localhost-3"
     # A paused node forwards no stop that the others could read later.
-    wait_until(lambda: get_status("--data-dir", directory / f"scratch/nudge-{job_id}-0/n03")["state"] == "paused",
-               "n03 is paused")
+    wait_until(lambda: get_status("--data-dir", data_directory)["state"] == "paused", "the fourth node is paused")
     os.kill(pids[3], signal.SIGUSR1)
-    wait_until((directory / f"job-{job_id}-0" / "acknowledged").exists, "n03 has reported the end")
+    wait_until((directory / f"job-{job_id}-0" / "acknowledged").exists, "the fourth node has reported the end")
     return job_id, [pids[rank] for rank in range(3)]
 
 
@@ -325,7 +496,7 @@ def test_nodes_exit_if_the_heartbeat_file_blocks(slurm: SlurmCluster, tmp_path: 
     assert "heartbeat has not answered" in (tmp_path / "job.log").read_text()
 
 
-def test_job_with_a_failed_host_is_requeued_after_all_nodes_die(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+def test_job_with_a_failed_host_is_restarted_after_all_nodes_die(four_hosts: SlurmCluster, tmp_path: Path) -> None:
     start_campaign(four_hosts, tmp_path, NUDGE, "--nodes=3", "--ntasks-per-node=2")
     job_id = get_job_id(four_hosts)
     fail_host(four_hosts, 2)
@@ -334,7 +505,8 @@ def test_job_with_a_failed_host_is_requeued_after_all_nodes_die(four_hosts: Slur
         os.kill(pids[index], signal.SIGKILL)
         wait_until(lambda: (tmp_path / "job.log").read_text().count(": Killed") > index, "the task's epilog has ended")
         assert sorted(os.listdir(tmp_path / f"job-{job_id}-0" / "exited-hosts")) == expected_hosts
-    wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
+    wait_until((tmp_path / f"job-{job_id}-0" / "restart-1" / "heartbeat-running").exists, "the 4 nodes run again")
+    stop_and_wait_for_requeue(four_hosts, job_id)
 
 
 def test_job_without_its_script_is_requeued_after_all_nodes_die(four_hosts: SlurmCluster, tmp_path: Path) -> None:
@@ -401,11 +573,11 @@ def test_job_without_its_script_keeps_a_live_node_without_a_heartbeat(
     start_campaign(four_hosts, tmp_path, program_without_heartbeat, "--nodes=3")
     job_id = get_job_id(four_hosts)
     fail_host(four_hosts, 0)
-    status_command = NUDGE, "status", "--json", "--data-dir", tmp_path / f"scratch/nudge-{job_id}-0/n01"
-    wait_until(lambda: json.loads(four_hosts.run_command(*status_command))["state"] == "paused", "n01 is paused")
+    status_command = NUDGE, "status", "--json", "--data-dir", tmp_path / f"scratch/nudge-{job_id}-0/h1-0"
+    wait_until(lambda: json.loads(four_hosts.run_command(*status_command))["state"] == "paused", "h1 is paused")
     four_hosts.network.hosts[1].run_ip_commands(f"route add blackhole {IsolatedNetwork.get_ip_address(2)}")
     os.kill(list_node_pids(four_hosts, 1)[0], signal.SIGUSR1)
-    wait_until(lambda: list(tmp_path.glob("scratch/*/n01/ended")), "n01 has reported the end")
+    wait_until(lambda: list(tmp_path.glob("scratch/*/h1-0/ended")), "h1-0 has reported the end")
     check_nodes_survive(list_node_pids(four_hosts, 2))
     step = query_third_node(four_hosts, tmp_path, job_id)["committed_step"]
     stop_and_wait_for_requeue(four_hosts, job_id)
@@ -416,15 +588,14 @@ def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, proce
                                                       tmp_path: Path) -> None:
     workload = tmp_path / "workload.toml"
     workload.write_text(SMALL_WORKLOAD.read_text().replace("count = 12", f"count = {ENDLESS_STEP_COUNT}"))
-    slurm.environment["NUDGE_SCRATCH"] = str(tmp_path / "scratch")
-    job_id = slurm.run_command("sbatch", "--parsable", "--ntasks=5", "--time=60", f"--output={tmp_path}/job.log",
-                               REPOSITORY / "scripts" / "campaign.sbatch", NUDGE, tmp_path, workload, "--keep-last", 2)
+    job_id = submit_campaign(slurm, tmp_path, NUDGE, ["--ntasks=5"], [workload, "--keep-last", 2])
     data_directory = tmp_path / "scratch" / f"nudge-{job_id}-0"
     wait_until(lambda: len(list(data_directory.glob("*/node.log"))) == 5, "all tasks have started")
     watch = processes.start_nudge("watch", "--data-dir", data_directory)
     watch.wait_for_lines(5)
     nodes = get_status("--data-dir", data_directory)["nodes"]
-    assert [(node["name"], node["failure_domain"]) for node in nodes] == [(f"n0{i}", "localhost") for i in range(5)]
+    assert [(node["name"], node["failure_domain"]) for node in nodes] == [
+        (f"localhost-{index}", "localhost") for index in range(5)]
     assert all("memfd:nudge-link" in Path(f"/proc/{pid}/maps").read_text()
                for pid in list_task_pids(slurm, job_id).values())
 

@@ -4,12 +4,13 @@ import contextlib
 import ctypes
 import getpass
 import os
+import signal
 import socket
 import struct
 import subprocess
 from pathlib import Path
 
-from cluster_harness import TIMEOUT_S, ProcessGroup, wait_until
+from cluster_harness import TIMEOUT_S, BackgroundProcess, ProcessGroup, wait_until
 from network_namespaces import IsolatedNetwork
 
 CONFIGURATION = """\
@@ -34,7 +35,9 @@ MailProg=/bin/true
 SelectType=select/cons_tres
 SchedulerParameters=sched_interval=1,batch_sched_delay=0
 SlurmdParameters=config_overrides
-ReturnToService=2
+ReturnToService={return_to_service}
+# srun also waits this long for the tasks of a host that has rebooted.
+KillWait={kill_wait_s}
 {hosts}
 PartitionName=test Nodes=ALL Default=YES State=UP
 """
@@ -88,31 +91,33 @@ def reserve_job_ids(processes: ProcessGroup, first_job_id: int) -> int:
 
 class SlurmCluster:
     def __init__(self, processes: ProcessGroup, directory: Path, network: IsolatedNetwork | None = None,
-                 limits_memory: bool = False) -> None:
+                 limits_memory: bool = False, return_to_service: int = 2, kill_wait_s: int = 30) -> None:
         """`directory` has a short path, for the socket, and all users may traverse it, as munged requires."""
         controller_port, daemon_port = (processes.reserve_address().rpartition(":")[2] for _ in range(2))
+        self.processes = processes
         self.network = network
         self.command_prefix = network.bridge.get_command_prefix() if network else []
         if network:
-            prefixes = {f"h{index}": host.get_command_prefix() for index, host in enumerate(network.hosts)}
+            names = [f"h{index}" for index in range(len(network.hosts))]
             hosts = [f"NodeName={name} NodeAddr={network.get_ip_address(index)} CPUs=4 RealMemory=1024"
-                     for index, name in enumerate(prefixes)]
+                     for index, name in enumerate(names)]
         else:
-            prefixes = {"localhost": []}
+            names = ["localhost"]
             hosts = ["CommunicationParameters=NoInAddrAny,NoCtldInAddrAny",
                      "NodeName=localhost NodeAddr=127.0.0.1 CPUs=8"]
         configuration_path = directory / "slurm.conf"
         configuration_path.write_text(CONFIGURATION.format(
             directory=directory, user=getpass.getuser(), controller_port=controller_port, daemon_port=daemon_port,
             first_job_id=controller_port if network else reserve_job_ids(processes, int(controller_port)),
-            controller_address=network.get_ip_address(len(prefixes)) if network else "127.0.0.1",
+            controller_address=network.get_ip_address(len(names)) if network else "127.0.0.1",
+            return_to_service=return_to_service, kill_wait_s=kill_wait_s,
             hosts="\n".join(hosts), task_settings=MEMORY_LIMITED_TASKS if limits_memory else UNLIMITED_TASKS))
         if MAY_CREATE_CGROUPS:
             (directory / "cgroup.conf").write_text("IgnoreSystemd=yes\nConstrainRAMSpace=yes\nConstrainSwapSpace=yes\n")
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("SLURM")}
         self.environment["SLURM_CONF"] = str(configuration_path)
         self.environment["PATH"] = f"{SLURM_PREFIX}/bin:{os.environ['PATH']}"
-        for name in ("state", *(f"spool-{name}" for name in prefixes)):
+        for name in ("state", *(f"spool-{name}" for name in names)):
             (directory / name).mkdir()
 
         key_path = directory / "munge.key"
@@ -124,11 +129,29 @@ class SlurmCluster:
         munged.wait_for_output((directory / "munge.socket").exists, "munged listens")
         processes.start_process(*self.command_prefix, SLURM_PREFIX / "sbin/slurmctld", "-D",
                                 environment=self.environment)
-        for name, prefix in prefixes.items():
-            slurmd = processes.start_process(*prefix, SLURM_PREFIX / "sbin/slurmd", "-D", "-N", name,
-                                             environment=self.environment)
+        for index in range(len(names)):
+            slurmd = self.start_slurmd(index)
         slurmd.wait_for_output(lambda: self.run_command("sinfo", "--noheader", "--format=%T") == "idle",
                                "the Slurm node is idle")
+
+    def start_slurmd(self, index: int, *options: str) -> BackgroundProcess:
+        """Slurm contacts srun by the name of its host, so each host needs its own. `-b` reports a reboot."""
+        name, prefix = "localhost", []
+        if self.network:
+            name = f"h{index}"
+            prefix = [*self.network.hosts[index].get_command_prefix(),
+                      "unshare", "--uts", "sh", "-c", f'hostname {name} && exec "$@"', "sh"]
+        return self.processes.start_process(*prefix, SLURM_PREFIX / "sbin/slurmd", "-D", "-N", name, *options,
+                                            environment=self.environment)
+
+    def reset_hosts(self, *indexes: int) -> None:
+        """Kills all processes of these hosts at once, and resets their connections."""
+        pids = [pid for index in indexes for pid in self.list_host_pids(index)]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                    enable_reset_on_close(pid)
+                    os.kill(pid, signal_number)
 
     def run_command(self, *argv: object) -> str:
         result = subprocess.run([*self.command_prefix, *map(str, argv)], env=self.environment, capture_output=True,

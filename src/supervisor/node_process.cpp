@@ -86,8 +86,8 @@ bool inherit_options(ClientConnection& connection, const std::vector<Address>& a
 }
 
 /// For a node without --scale or without --nodes: the options of the nodes that are already running apply.
-/// Returns false if a stop signal ends the wait for them.
-bool complete_options(NodeConfig& config, const std::string& secret, StopSignalLatch& signal_latch) {
+/// Returns false if a stop ends the wait for them, and then sets `state.stop_reason`.
+bool complete_options(NodeConfig& config, const std::string& secret, ProcessState& state) {
   RunOptions& options = config.run;
   std::vector<Address> peers = config.join_addresses;
   const bool is_listed =
@@ -107,7 +107,9 @@ bool complete_options(NodeConfig& config, const std::string& secret, StopSignalL
   for (int attempt = 1; !inherit_options(connection, choose_peers(), is_founding, options); ++attempt) {
     if (is_listed) break;
     connection.throw_if_refused(JoinList::get_conclusive_refusal_count(peers.size()));
-    if (signal_latch.poll_signal()) return false;
+    if (const std::optional<int> signal_number = state.signal_latch.poll_signal())
+      state.stop_reason = describe_stop_signal(config.name, *signal_number);
+    if (state.stop_reason) return false;
     if (attempt % 100 == 10) {
       print_to_stderr("waiting for a node of --join to answer ({})\n", connection.get_last_failure());
     }
@@ -312,6 +314,26 @@ std::optional<HostOutcome> wait_for_writable_directory(const NodeConfig& config,
   return std::nullopt;
 }
 
+/// Adds this node's records to the archive if the cluster has not completed it. Throws Error after a failure.
+ExitCode end_process(const NodeConfig& config, ProcessState& state, const HostOutcome& outcome) {
+  std::optional<std::string> archive_failure;
+  // `run` archives from the directories of all its nodes at once.
+  if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
+    const TimePoint deadline = compute_retry_deadline(find_wall_deadline(state.start_time, config.process.wall_time_s),
+                                                      outcome.exit_code == ExitCode::kResumable);
+    archive_failure = contribute_to_archive(config.run.archive_directory, config.data_directory, deadline);
+  }
+  if (is_slurm_task()) report_job_end(config, state);
+  if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
+  if (archive_failure) throw Error(*archive_failure);
+  // The control plane ends a node before the run ends only when it is drained.
+  if (!state.end_status && outcome.exit_code == ExitCode::kFinished) {
+    write_text_file(config.data_directory / kDrainedFileName, "");
+  }
+  print_to_stderr("{}: {}\n", config.name, outcome.reason);
+  return outcome.exit_code;
+}
+
 }  // namespace
 
 ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory& create_application) {
@@ -349,9 +371,12 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
                                     create_application);
   if (arguments.listen_address.empty()) choose_batch_scale(config, workload, create_application, start.sources);
   const Buffer given_options = encode_shared_options(config.run);
-  if (!has_complete_options && !complete_options(config, secret, state.signal_latch)) {
-    print_to_stderr("{}: stopped by a signal before a node of --join answered\n", config.name);
-    return ExitCode::kResumable;
+  if (!state.is_reexecuted) state.stop_reason = find_job_stop_reason();
+  if (!has_complete_options && !complete_options(config, secret, state)) {
+    state.stop_heartbeat.start_updates();
+    return end_process(
+        config, state,
+        {.exit_code = ExitCode::kResumable, .reason = "stopped by a signal before a node of --join answered"});
   }
   if (encode_shared_options(config.run) != given_options) {
     workload = load_workload(workload_options, 0, create_application);
@@ -382,22 +407,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
     workload_options.step_count = workload.final_step.value;
     identity = build_node_identity(*workload.application, workload.scale);
   }
-  std::optional<std::string> archive_failure;
-  // `run` archives from the directories of all its nodes at once.
-  if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
-    const TimePoint deadline = compute_retry_deadline(find_wall_deadline(state.start_time, config.process.wall_time_s),
-                                                      outcome.exit_code == ExitCode::kResumable);
-    archive_failure = contribute_to_archive(config.run.archive_directory, config.data_directory, deadline);
-  }
-  if (is_slurm_task()) report_job_end(config, state);
-  if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
-  if (archive_failure) throw Error(*archive_failure);
-  // The control plane ends a node before the run ends only when it is drained.
-  if (!state.end_status && outcome.exit_code == ExitCode::kFinished) {
-    write_text_file(config.data_directory / kDrainedFileName, "");
-  }
-  print_to_stderr("{}: {}\n", config.name, outcome.reason);
-  return outcome.exit_code;
+  return end_process(config, state, outcome);
 }
 
 }  // namespace nudge

@@ -41,6 +41,14 @@ std::uint64_t get_number(const char* name) { return parse_leading_number(name, g
 
 std::uint64_t get_number_or_zero(const char* name) { return std::getenv(name) == nullptr ? 0 : get_number(name); }
 
+bool is_restartable_step() { return std::getenv("NUDGE_RESTARTABLE_STEP") != nullptr; }
+
+/// Ranks shift when a later step lacks a host. They are the default because a shared --data-dir may get other hosts.
+std::string get_task_name() {
+  if (!is_restartable_step()) return format_node_name(get_number("SLURM_PROCID"));
+  return fmt::format("{}-{}", get_variable("SLURMD_NODENAME"), get_number("SLURM_LOCALID"));
+}
+
 /// By host. Slurm writes 4, 4, 3 as `4(x2),3`.
 std::vector<std::uint64_t> list_task_counts() {
   constexpr const char* kName = "SLURM_STEP_TASKS_PER_NODE";
@@ -97,7 +105,9 @@ void set_slurm_addresses(NodeConfig& config, const std::vector<std::uint64_t>& t
     throw_error("--advertise is '{}', but under srun it takes a host without a port, such as %h-ib",
                 config.advertised_address);
   }
-  const std::uint64_t step_key = get_number("SLURM_JOB_ID") << 16U ^ get_number("SLURM_STEP_ID");
+  // Clients find restarted nodes at their former addresses.
+  const std::uint64_t step_id = is_restartable_step() ? 0 : get_number("SLURM_STEP_ID");
+  const std::uint64_t step_key = get_number("SLURM_JOB_ID") << 16U ^ step_id;
   const auto add_port = [&](const std::string& host, std::uint64_t task) {
     return fmt::format("{}:{}", host, kFirstPort + mix_bits(step_key) % kBasePortCount + task);
   };
@@ -133,13 +143,20 @@ std::uint64_t get_allocated_memory_mib() {
 
 bool is_slurm_task() { return std::getenv("SLURM_STEP_NODELIST") != nullptr; }
 
+std::optional<std::string> find_job_stop_reason() {
+  const char* path = std::getenv("NUDGE_STOP_FILE");
+  // After a failed query, the job script's signal stops the node.
+  if (std::error_code error; path == nullptr || !std::filesystem::exists(path, error)) return std::nullopt;
+  return "the job script has requested a stop";
+}
+
 void apply_slurm_environment(NodeConfig& config) {
   const std::vector<std::uint64_t> task_counts = list_task_counts();
   set_slurm_addresses(config, task_counts);
   apply_default_memory_budget(config.run, task_counts.at(get_number_or_zero("SLURM_NODEID")),
                               get_allocated_memory_mib());
 
-  const std::string task_name = format_node_name(get_number("SLURM_PROCID"));
+  const std::string task_name = get_task_name();
   config.data_directory /= task_name;
   if (config.name.empty()) config.name = task_name;
   if (config.failure_domain.empty()) config.failure_domain = get_variable("SLURMD_NODENAME");

@@ -1,5 +1,7 @@
 # A rebooted host made `srun` kill every node
 
+**Superseded** by [restarting `srun`](host-reboot-ends-job.md).
+
 **Found by** a model tester of the operator's tools, in 4 of 4 runs.
 
 **Cause.** A host that has rebooted resets the I/O connection of `srun`. `step_launch_notify_io_failure` then aborts the step,
