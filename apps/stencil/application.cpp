@@ -67,8 +67,10 @@ class StencilProgram {
 
   void add_variables() {
     const MeshSettings& settings = model_.get_workload().mesh;
-    state_ = simulation_.add_field(
-        "state", {.halo_width = settings.halo_width, .repeats_last_ghost = true, .component_count = settings.fields});
+    state_ = simulation_.add_field("state", {.halo_width = settings.halo_width,
+                                             .repeats_last_ghost = true,
+                                             .component_count = settings.fields,
+                                             .limits_components_separately = true});
     if (has_dt_reduction()) {
       const mesh::ReductionOptions options{.lag = static_cast<int>(steps_.dt_reduction), .cell_size_exponent = 0};
       lagged_min_ = simulation_.add_reduction("state_min", Min{}, options);

@@ -97,12 +97,21 @@ struct FieldOptions {
   std::optional<int> face_axis;               ///< If set, values lie on the faces normal to this axis.
   Lifetime lifetime = Lifetime::kPersistent;  ///< A kStep field is not stored, and is written before it is read.
   Prolongation prolongation = Prolongation::kLimited;
+  /// By default kLimited limits all components of a cell together, which keeps every linear relation between them, such
+  /// as mass fractions with a sum of 1. Set this for unrelated components, so that a shock in one flattens no other.
+  bool limits_components_separately = false;
+  /// Gives the ghost values beyond a wall, to kernels and to kLimited, which also calls it for a halo_width of 0.
   std::function<double(const WallGhost&)> wall = reflect_even;
-  /// Gets the components of one cell. If it rejects a prolonged cell, all parts of that coarse cell get its values.
+  /// Gets the components of one cell, and must accept every average of cells that it accepts. Prolongation,
+  /// twist-shifts and flux corrections then turn admissible cells into admissible ones, at a lower order where needed.
   std::function<bool(std::span<const double> components)> is_admissible;
-  /// The positive metric factor of a cell, such as the radius in cylindrical coordinates. Regrids and flux updates then
-  /// conserve the sum of value * volume_weight * cell volume.
+  /// The mean of a positive metric factor over a cell, such as the radius in cylindrical coordinates. Regrids and flux
+  /// updates then conserve the sum of value * volume_weight * cell volume, and averages between levels are weighted.
   std::function<double(const Point& center, const Point& cell_size)> volume_weight;
+  /// If the volume_weight of a cell is not the mean of its children's, a regrid rescales the values by that ratio.
+  /// Above this relative change it fails, unless the change is below 1% and below the variation of the values on the
+  /// patch.
+  double volume_weight_tolerance = 1e-6;
   /// Otherwise a step fails if it would store a NaN or an infinity in this field.
   bool allows_non_finite = false;
 };

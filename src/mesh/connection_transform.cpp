@@ -5,32 +5,11 @@
 
 #include <cmath>
 
+#include "mesh/periodic_shift.h"
 #include "nudge/mesh_solvers.h"
 
 namespace nudge::mesh {
 namespace {
-
-/// Replaces value i of a periodic line by the cubic interpolant at i + `distance`. The weights are the same for all
-/// values and add up to 1, so the line's sum is conserved, unless `is_clamped` limits each result to the range of the
-/// two nearest values.
-void shift_periodic_line(double* line, std::ptrdiff_t stride, int cell_count, double distance,
-                         bool is_clamped = false) {
-  const double t = distance - std::floor(distance);
-  const int first = static_cast<int>(std::fmod(std::floor(distance), cell_count)) + 2 * cell_count - 1;
-  const std::array weights{-t * (t - 1) * (t - 2) / 6, (t + 1) * (t - 1) * (t - 2) / 2, -(t + 1) * t * (t - 2) / 2,
-                           (t + 1) * t * (t - 1) / 6};
-  thread_local std::vector<double> values;
-  values.resize(cell_count + 3);
-  for (int index = first % cell_count; double& value : values) {
-    value = line[index * stride];
-    if (++index == cell_count) index = 0;
-  }
-  for (int i = 0; i < cell_count; ++i) {
-    const double value = std::inner_product(weights.begin(), weights.end(), values.begin() + i, 0.0);
-    const auto [min_value, max_value] = std::minmax(values[i + 1], values[i + 2]);
-    line[i * stride] = is_clamped ? std::clamp(value, min_value, max_value) : value;
-  }
-}
 
 /// Projects `point` onto the upper face of connection.from, so that both sides evaluate the same distance.
 Point project_to_connection(const MeshOptions& options, const Connection& connection, bool is_upper, Point point) {
@@ -71,7 +50,7 @@ void shift_along_axis(Region& region, FieldComponent source, FieldComponent resu
   }
   region.for_each_cell([&](const Index& cell) { output(cell, result.component) = input(cell, source.component); });
   get_layer(cells, shift.axis, 0).for_each_index([&](const Index& start) {
-    shift_periodic_line(&output(start, result.component), output.strides[shift.axis], cells.upper[shift.axis],
+    shift_periodic_line({&output(start, result.component), output.strides[shift.axis], cells.upper[shift.axis]},
                         compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start)));
   });
 }
@@ -87,11 +66,10 @@ void apply_transform(const Topology& topology, const Connection& connection, con
                                           get_coordinates(spec, crossing.geometry, start));
       point[twist.axis] = topology.get_options().lower[twist.axis];
       const double distance = compute_distance_in_cells(twist, crossing.geometry, point);
-      for (int component = 0; component < spec.component_count; ++component) {
-        double* line = crossing.values.get_address(start, component);
-        shift_periodic_line(line, stride, cell_count, crossing.is_upper ? distance : -distance,
-                            spec.clamps_twist_shift);
-        if (spec.face_axis == twist.axis) line[cell_count * stride] = line[0];
+      const PeriodicLine line{crossing.values.get_address(start), stride, cell_count, crossing.values.component_stride};
+      shift_field_line(spec, line, crossing.is_upper ? distance : -distance);
+      for (int component = 0; component < spec.component_count && spec.face_axis == twist.axis; ++component) {
+        line.get_value(cell_count, component) = line.get_value(0, component);
       }
     });
   }

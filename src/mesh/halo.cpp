@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "mesh/connection_transform.h"
+#include "mesh/edge_extrapolation.h"
 #include "mesh/prolongation.h"
+#include "mesh/volume_weights.h"
 #include "mesh/walls.h"
 
 namespace nudge::mesh {
@@ -30,28 +32,27 @@ void repeat_last_ghost(const FieldSpec& field, const Link& link, const Box& cove
   return {-lower[0], -lower[1], -lower[2]};
 }
 
-/// The faces of the patch at `coarse` beyond which its finer neighbor at `link` has values of its own.
-FaceFlags find_known_faces(const Topology& topology, const FieldSpec& field, const PatchLocation& coarse,
-                           const Link& link, const Connection* transform) {
-  FaceFlags is_known{};
-  // The values of the finer patch are in another frame.
-  if (transform != nullptr) return is_known;
+/// What the finer neighbor at `link` of the patch at `coarse` knows beyond the faces of that patch.
+PatchFaceData find_face_data(const Topology& topology, const FieldSpec& field, const PatchLocation& coarse,
+                             const Link& link) {
+  // The values of the finer patch are in another frame beyond a transform.
+  const bool has_same_frame = topology.find_transform(coarse, link) == nullptr;
+  PatchFaceData faces{};
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     for (const bool is_upper : {false, true}) {
       const bool is_shared_face = link.is_face() && link.direction[axis] == (is_upper ? 1 : -1);
-      is_known[axis][is_upper] = field.prolongs_from_ghosts ? !topology.touches_wall(coarse, axis, is_upper)
-                                                            : is_shared_face && !field.corner_ghosts;
+      const bool is_known = has_same_frame && (field.prolongs_from_ghosts || (is_shared_face && !field.corner_ghosts));
+      FaceData& face = faces[axis][is_upper] = is_known ? FaceData::kFine : FaceData::kExtrapolated;
+      if (topology.touches_wall(coarse, axis, is_upper)) face = FaceData::kWall;
     }
   }
-  return is_known;
+  return faces;
 }
 
 /// Fills `box` of the message for the finer neighbor at `link`. get_send_depth must cover what this reads.
 void pack_coarse_values(const PatchStage& stage, const FieldSpec& field, const Link& link, const InputView& source,
                         const OutputView& message, const Box& box) {
-  const Topology& topology = stage.program.topology;
-  const PatchLocation& location = stage.get_location();
-  const FaceFlags is_known = find_known_faces(topology, field, location, link, topology.find_transform(location, link));
+  const PatchFaceData faces = find_face_data(stage.program.topology, field, stage.get_location(), link);
   Box owned = box;
   for (int axis = 0; axis < field.dimension_count; ++axis) {
     owned.lower[axis] = std::max(box.lower[axis], 0);
@@ -60,13 +61,11 @@ void pack_coarse_values(const PatchStage& stage, const FieldSpec& field, const L
   if (owned != box) std::fill_n(message.get_address(box.lower), field.count_values(box), 0.0);
   copy_values(field, source, message, owned);
   for (int axis = 0; axis < field.dimension_count; ++axis) {
-    if (box.lower[axis] < 0 && !is_known[axis][0]) {
-      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, -1),
-                        topology.touches_wall(location, axis, false));
-    }
-    if (box.upper[axis] > owned.upper[axis] && !is_known[axis][1]) {
-      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, owned.upper[axis]),
-                        topology.touches_wall(location, axis, true));
+    for (const bool is_upper : {false, true}) {
+      const int layer = is_upper ? field.owned_box.upper[axis] : -1;
+      const FaceData face = faces[axis][is_upper];
+      if (layer < box.lower[axis] || layer >= box.upper[axis] || face == FaceData::kFine) continue;
+      extrapolate_layer(field, source, message, axis, get_layer(owned, axis, layer), face == FaceData::kWall);
     }
   }
 }
@@ -88,10 +87,12 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
   };
   const auto prolong_into = [&](const OutputView& target) {
     for_each_halo([&](const ReceivedHalo& halo, const auto& shift, const Box& ghosts) {
-      const PatchLocation coarse = topology.get_neighbor_location(stage.get_location(), *halo.link);
-      const FaceFlags is_known = find_known_faces(topology, field, coarse, halo.link->get_reverse(),
-                                                  topology.find_transform(stage.get_location(), *halo.link));
-      prolong_values(field, {halo.get_view(), {make_input_view(shift(padded)), is_known}}, shift(target), ghosts);
+      // Unlike get_neighbor_location, this has the true coordinates beyond a periodic boundary or a connection.
+      const PatchLocation location = topology.get_numbering().get_location(halo.link->id);
+      const CoarsePatch coarse{halo.get_view(), make_input_view(shift(padded)),
+                               find_face_data(topology, field, location, halo.link->get_reverse()),
+                               topology.get_geometry(halo.link->id, location)};
+      prolong_values(field, coarse, shift(target), ghosts);
     });
   };
   // The ghost box of a face field includes own faces, which the prolongation of another halo reads.
@@ -142,7 +143,7 @@ int get_send_depth(const Topology& topology, const FieldSpec& field) {
   if (topology.get_options().max_level > 0) {
     // Restriction reads two layers per ghost layer, which also covers the centered stencils of prolongation.
     depth = std::max(2 * field.exchange_width, kQuadraticCellCount);
-    // find_known_faces makes the sender extrapolate along the normal only at a transform.
+    // find_face_data makes the sender extrapolate along the normal only at a transform.
     if (field.prolongation == Prolongation::kLimited && topology.has_transforms()) {
       depth = std::max(depth, kSmoothnessCellCount);
     }
@@ -200,7 +201,7 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
       if (link.is_finer()) {
         pack_coarse_values(stage_, spec, link, sources[index], make_view(values, box), box);
       } else if (link.is_coarser()) {
-        restrict_values(spec, sources[index], make_view(values, box), box);
+        restrict_weighted_values(spec, stage_.get_geometry(), sources[index], make_view(values, box), box, false);
       } else {
         copy_values(spec, sources[index], make_view(values, box), box);
       }
@@ -288,7 +289,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
       if (field.face_axis) copy_unprolonged_values();
     }
     if (program.topology.has_transforms()) transform_ghosts(stage_, all_fields_[field_index], field, padded);
-    if (field.wall) wall_fields.push_back({all_fields_[field_index], padded});
+    if (field.fills_walls) wall_fields.push_back({all_fields_[field_index], padded});
     views[field_index] = make_input_view(padded);
   }
   fill_walls(stage_, task, wall_fields, loop_depth);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "mesh/edge_extrapolation.h"
+#include "mesh/volume_weights.h"
+
 namespace nudge::mesh {
 namespace {
 
@@ -82,7 +85,7 @@ void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const
   if (field.prolongation == Prolongation::kConstant) return prolong_constant(field, coarse.values, target, box);
   if (field.prolongation == Prolongation::kQuadratic) return prolong_tensor_product(field, coarse.values, target, box);
   if (!field.face_axis || field.level_shifts[*field.face_axis] == 0) {
-    return prolong_limited(field, coarse.values, coarse.surroundings, target, box);
+    return prolong_limited(field, coarse, target, box);
   }
   const int axis = *field.face_axis;
   Box coarse_faces = box;
@@ -90,102 +93,66 @@ void interpolate_values(const FieldSpec& field, const CoarsePatch& coarse, const
   coarse_faces.upper[axis] = box.upper[axis] / 2 + 1;
   thread_local std::vector<double> buffer;
   const OutputView divided_faces = make_scratch_view(buffer, field, coarse_faces);
-  prolong_limited(field, coarse.values, coarse.surroundings, divided_faces, coarse_faces);
+  prolong_limited(field, coarse, divided_faces, coarse_faces);
   prolong_axis(field, axis, make_input_view(divided_faces), target, box);
-}
-
-Box refine_box(const FieldSpec& field, Box box) {
-  for (int axis = 0; axis < field.dimension_count; ++axis) {
-    box.lower[axis] <<= field.level_shifts[axis];
-    box.upper[axis] <<= field.level_shifts[axis];
-  }
-  return box;
 }
 
 /// The fine cells of one coarse cell.
 class ChildCells {
  public:
   ChildCells(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& fine, const Index& cell)
-      : field_(field), parent_(move_origin(coarse.values, cell)), component_stride_(fine.component_stride) {
-    const bool is_weighted = field.volume_weight && coarse.geometry;
-    PatchGeometry fine_geometry;
-    if (is_weighted) {
-      fine_geometry = *coarse.geometry;
-      for (int axis = 0; axis < field.dimension_count; ++axis) {
-        if (!field.is_divided(axis)) continue;
-        fine_geometry.cell_size[axis] /= 2;
-        fine_geometry.center_offset[axis] = 2 * fine_geometry.center_offset[axis] - 0.5;
-      }
-    }
-    const Box box = refine_box(field, shift_box({{}, {1, 1, 1}}, cell));
-    box.for_each_index([&](const Index& child) {
-      addresses_[count_] = fine.get_address(child);
-      total_weight_ += weights_[count_++] = is_weighted ? get_volume_weight(field, fine_geometry, child) : 1;
+      : field_(field), coarse_(coarse), cell_(cell), component_stride_(fine.component_stride) {
+    refine_box(field, get_cell_box(cell)).for_each_index([&](const Index& child) {
+      addresses_[count_++] = fine.get_address(child);
     });
-    if (is_weighted) mean_factor_ = count_ * get_volume_weight(field, *coarse.geometry, cell) / total_weight_;
   }
 
-  /// Shifts the values so that they have the coarse cell's weighted integral.
-  void restore_integral() const {
+  /// Gives the values the coarse cell's weighted mean, or its weighted integral in a regrid.
+  void apply_weights() {
+    const ChildWeights weights(field_, coarse_.geometry, cell_);
+    if (coarse_.rescaling_tolerance) {
+      refinement_factor_ = weights.compute_refinement_factor(*coarse_.rescaling_tolerance);
+    }
     for (int component = 0; component < field_.component_count; ++component) {
-      const double mean = get_mean(component);
       double excess = 0;
-      for (int child = 0; child < count_; ++child) excess += weights_[child] * (get_value(child, component) - mean);
-      for (int child = 0; child < count_; ++child) get_value(child, component) -= excess / total_weight_;
-      if (field_.prolongation == Prolongation::kLimited) restore_bounds(component);
+      // The limiter has applied the weights, because it must bound the result.
+      if (field_.prolongation == Prolongation::kQuadratic) {
+        ChildValues changes{};
+        for (int child = 0; child < count_; ++child)
+          changes[child] = get_value(child, component) - get_parent(component);
+        excess = weights.compute_mean(changes);
+      }
+      for (int child = 0; child < count_; ++child) {
+        get_value(child, component) = refinement_factor_ * (get_value(child, component) - excess);
+      }
     }
   }
 
   [[nodiscard]] bool are_admissible() const {
-    thread_local std::vector<double> components;
-    components.resize(field_.component_count);
-    for (int child = 0; child < count_; ++child) {
-      for (int index = 0; index < field_.component_count; ++index) components[index] = get_value(child, index);
-      if (!field_.is_admissible(components)) return false;
-    }
-    return true;
+    return std::all_of(addresses_.begin(), addresses_.begin() + count_,
+                       [&](const double* child) { return is_cell_admissible(field_, child, component_stride_); });
   }
 
   void set_to_mean() const {
     for (int component = 0; component < field_.component_count; ++component) {
-      for (int child = 0; child < count_; ++child) get_value(child, component) = get_mean(component);
+      for (int child = 0; child < count_; ++child)
+        get_value(child, component) = refinement_factor_ * get_parent(component);
     }
   }
 
  private:
-  /// Scales the deviations from the weighted mean into the range of the coarse cell and its face neighbors.
-  void restore_bounds(int component) const {
-    const double mean = get_mean(component);
-    ValueRange bounds(mean);
-    for (int axis = 0; axis < field_.dimension_count; ++axis) {
-      if (!field_.is_divided(axis)) continue;
-      for (const int distance : {-1, 0, 1}) {
-        bounds.include_value(*parent_.get_address(shift_index({}, axis, distance), component));
-      }
-    }
-    ValueRange changes(0);
-    for (int child = 0; child < count_; ++child) changes.include_value(get_value(child, component) - mean);
-    const double scale = bounds.compute_scale(mean, changes.min_value, changes.max_value);
-    for (int child = 0; child < count_; ++child) {
-      double& value = get_value(child, component);
-      value = bounds.clamp_value(scale < 1 ? mean + scale * (value - mean) : value);
-    }
-  }
-
-  [[nodiscard]] double get_mean(int component) const { return mean_factor_ * *parent_.get_address({}, component); }
+  [[nodiscard]] double get_parent(int component) const { return *coarse_.values.get_address(cell_, component); }
   [[nodiscard]] double& get_value(int child, int component) const {
     return addresses_[child][component * component_stride_];
   }
 
   const FieldSpec& field_;
-  InputView parent_;
+  const CoarsePatch& coarse_;
+  Index cell_;
   std::ptrdiff_t component_stride_;
   int count_ = 0;
   std::array<double*, 8> addresses_{};
-  std::array<double, 8> weights_{};
-  double total_weight_ = 0;
-  /// Differs from 1 where the coarse cell's weight is not the mean of its children's.
-  double mean_factor_ = 1;
+  double refinement_factor_ = 1;
 };
 
 }  // namespace
@@ -201,6 +168,11 @@ Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
     } else if (field.prolongation == Prolongation::kLimited) {
       --stencil.lower[axis];
       ++stencil.upper[axis];
+      // For predict_difference. Along the face of a fine patch, the stencil always has these cells.
+      if (field.extrapolates_along_normal && count >= kMinExtrapolationCellCount) {
+        stencil.lower[axis] = std::min(stencil.lower[axis], count - kQuadraticCellCount);
+        stencil.upper[axis] = std::max(stencil.upper[axis], kQuadraticCellCount);
+      }
     } else if (field.prolongation == Prolongation::kQuadratic) {
       stencil.lower[axis] = std::max(std::min(stencil.lower[axis] - 1, count - kQuadraticCellCount), 0);
       stencil.upper[axis] = std::min(std::max(stencil.upper[axis] + 1, kQuadraticCellCount), count);
@@ -210,16 +182,17 @@ Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
 }
 
 void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
-  const bool is_weighted = field.volume_weight && coarse.geometry;
-  if (!is_weighted && !field.is_admissible) return interpolate_values(field, coarse, target, box);
+  const bool needs_weights =
+      field.volume_weight && (coarse.rescaling_tolerance || field.prolongation == Prolongation::kQuadratic);
+  if (!needs_weights && !field.is_admissible) return interpolate_values(field, coarse, target, box);
   const Box cells = coarsen_box(field, box);
   const Box children = refine_box(field, cells);
   thread_local std::vector<double> buffer;
   const OutputView fine = make_scratch_view(buffer, field, children);
   interpolate_values(field, coarse, fine, children);
   cells.for_each_index([&](const Index& cell) {
-    const ChildCells child_cells(field, coarse, fine, cell);
-    if (is_weighted) child_cells.restore_integral();
+    ChildCells child_cells(field, coarse, fine, cell);
+    if (needs_weights) child_cells.apply_weights();
     if (field.is_admissible && !child_cells.are_admissible()) child_cells.set_to_mean();
   });
   copy_values(field, make_input_view(fine), target, box);

@@ -1,8 +1,6 @@
 // Divides coarse values into fine ones, for ghost cells and for the children of a refined patch.
 #pragma once
 
-#include <optional>
-
 #include "mesh/limited_prolongation.h"
 #include "mesh/transfer.h"
 
@@ -10,13 +8,6 @@ namespace nudge::mesh {
 
 /// Prolongation::kQuadratic reads this many coarse cells at a patch's edge.
 inline constexpr int kQuadraticCellCount = 3;
-
-/// The source of a prolongation. Index 0 of every view is the coarse patch's lower corner.
-struct CoarsePatch {
-  InputView values;  ///< Covers get_prolongation_stencil.
-  FineSurroundings surroundings;
-  std::optional<PatchGeometry> geometry;  ///< If set, the integral with the field's volume_weight is conserved.
-};
 
 /// The coarse indices that prolong_values reads for the fine `box`. For Prolongation::kLimited they include one layer
 /// beyond the patch's faces.

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 
+#include "mesh/edge_extrapolation.h"
 #include "mesh/halo.h"
 #include "mesh/prolongation.h"
 #include "mesh/region.h"
 #include "mesh/regrid_agreement.h"
 #include "mesh/state_checks.h"
+#include "mesh/volume_weights.h"
 
 namespace nudge::mesh {
 namespace {
@@ -119,9 +121,10 @@ class RefineOperation final : public ApplyPlanOperation {
       if (spec.prolongation == Prolongation::kLimited) padded_fields_.push_back(field);
       spec.halo_width = 1;
       spec.corner_ghosts = spec.repeats_last_ghost = false;
-      spec.wall = {};
       spec = create_field_spec(program.topology, spec.name, static_cast<const FieldOptions&>(spec));
+      spec.boundary_kernels = program.fields[field.index].boundary_kernels;
       spec.clamps_twist_shift = true;
+      spec.fills_walls = false;
     }
     send_task_ = program.add_task_type("send_regrid_halos", [this](const PatchStage& stage, TaskContext& task) {
       get_exchange(stage).send_current_halos(task);
@@ -189,7 +192,6 @@ class RefineOperation final : public ApplyPlanOperation {
       for (int axis = 0; axis < spec.dimension_count; ++axis) {
         for (const bool is_upper : {false, true}) {
           const Box layer = get_layer(spec.owned_box, axis, is_upper ? spec.owned_box.upper[axis] : -1);
-          // The wall function is the condition of a stencil, which a field without a halo does not have.
           if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) {
             extrapolate_layer(spec, views[slot], padded, axis, layer, true);
           } else {
@@ -205,6 +207,12 @@ class RefineOperation final : public ApplyPlanOperation {
     const FieldSpec& spec = specs_[field.index];
     const BlockId block = get_current_block(field);
     CoarsePatch coarse{.values = view_field(spec, parent.read_block(block)), .geometry = stage.get_geometry()};
+    coarse.rescaling_tolerance = compute_rescaling_tolerance(spec, coarse.values);
+    for (int face = 0; face < 2 * spec.dimension_count; ++face) {
+      if (stage.program.topology.touches_wall(stage.get_location(), face / 2, face % 2 == 1)) {
+        coarse.faces[face / 2][face % 2] = FaceData::kWall;
+      }
+    }
     if (const std::size_t slot = find_handle(padded_fields_, field); slot < padded_fields_.size()) {
       const ConstBytes padded = parent.read_block(stage.program.get_output_block(slot));
       coarse.values = make_view(view_as<double>(padded).data(), spec.get_padded_box());
@@ -219,17 +227,6 @@ class RefineOperation final : public ApplyPlanOperation {
   TaskType send_task_ = 0;
   TaskType pad_task_ = 0;
 };
-
-void scale_by_volume_weight(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& values,
-                            bool divides) {
-  field.owned_box.for_each_index([&](const Index& cell) {
-    const double weight = get_volume_weight(field, geometry, cell);
-    for (int component = 0; component < field.component_count; ++component) {
-      double& value = *values.get_address(cell, component);
-      value = divides ? value / weight : value * weight;
-    }
-  });
-}
 
 /// Siblings that coarsen send their data to the first of them, which spawns the parent.
 class CoarsenOperation final : public ApplyPlanOperation {
@@ -296,23 +293,16 @@ class CoarsenOperation final : public ApplyPlanOperation {
   }
   [[nodiscard]] MessageTag get_tag() const { return MessageChannel(index, 0).get_tag(); }
 
-  /// Returns the patch's restricted persistent fields, times their volume_weight, followed by its new neighborhood.
+  /// Returns the patch's restricted persistent fields, followed by its new neighborhood.
   [[nodiscard]] std::vector<std::byte> encode_child_data(const PatchStage& stage, const TaskContext& task) const {
     std::vector<std::byte> bytes;
     for (const Field field : stage.program.persistent_fields) {
       const FieldSpec& spec = stage.program.fields[field.index];
-      InputView values = view_field(spec, task.read_block(get_current_block(field)));
-      std::vector<double> storage;
-      if (spec.volume_weight) {
-        const OutputView weighted = make_scratch_view(storage, spec, spec.owned_box);
-        copy_values(spec, values, weighted, spec.owned_box);
-        scale_by_volume_weight(spec, stage.get_geometry(), weighted, false);
-        values = make_input_view(weighted);
-      }
       const Box box = get_child_box(spec, {}, true);
       const std::size_t offset = bytes.size();
       bytes.resize(offset + spec.count_values(box) * sizeof(double));
-      restrict_values(spec, values, make_view(view_as<double>(std::span(bytes).subspan(offset)).data(), box), box);
+      restrict_weighted_values(spec, stage.get_geometry(), view_field(spec, task.read_block(get_current_block(field))),
+                               make_view(view_as<double>(std::span(bytes).subspan(offset)).data(), box), box, true);
     }
     const std::vector<PatchLocation> neighborhood = list_new_neighborhood(stage, task);
     std::ranges::copy(as_bytes(std::span(neighborhood)), std::back_inserter(bytes));
@@ -324,27 +314,18 @@ class CoarsenOperation final : public ApplyPlanOperation {
     const Program& program = stage.program;
     const std::vector<std::byte> own_data = encode_child_data(stage, task);
     std::vector<std::byte> neighborhood;
-    const auto for_each_output = [&](const auto& function) {
-      for (std::size_t slot = 0; const Field field : program.persistent_fields) {
-        const FieldSpec& spec = program.fields[field.index];
-        function(spec, view_field(spec, task.write_block(program.get_output_block(slot++))));
-      }
-    };
     for (const PatchLocation& child : list_siblings(stage)) {
       const PatchId id = get_id(stage, child);
       ConstBytes data = id == stage.id ? ConstBytes(own_data) : task.receive(id, get_tag());
-      for_each_output([&](const FieldSpec& spec, const OutputView& output) {
+      for (std::size_t slot = 0; const Field field : program.persistent_fields) {
+        const FieldSpec& spec = program.fields[field.index];
+        const OutputView output = view_field(spec, task.write_block(program.get_output_block(slot++)));
         const Box box = get_child_box(spec, child, true);
         copy_values(spec, make_view(view_as<double>(data).data(), box), output, box);
         data = data.subspan(spec.count_values(box) * sizeof(double));
-      });
+      }
       std::ranges::copy(data, std::back_inserter(neighborhood));
     }
-    const PatchLocation parent = stage.program.topology.get_parent(stage.get_location());
-    for_each_output([&](const FieldSpec& spec, const OutputView& output) {
-      if (!spec.volume_weight) return;
-      scale_by_volume_weight(spec, program.topology.get_geometry(get_id(stage, parent), parent), output, true);
-    });
     std::ranges::copy(neighborhood, task.resize_block(get_plan_block(), neighborhood.size(), Lifetime::kStep).begin());
   }
 

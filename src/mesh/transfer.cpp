@@ -82,6 +82,7 @@ FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOpt
   const MeshOptions& mesh = topology.get_options();
   spec.prolongs_from_ghosts = spec.corner_ghosts && spec.prolongation == Prolongation::kLimited && mesh.max_level > 0 &&
                               topology.get_min_extent() > 2;
+  spec.extrapolates_along_normal = topology.has_transforms() || (spec.corner_ghosts && !spec.prolongs_from_ghosts);
   spec.level_shifts = topology.get_level_shifts();
   spec.exchange_width = spec.halo_width + (spec.prolongs_from_ghosts ? spec.halo_width % 2 : 0);
   return spec;
@@ -127,6 +128,14 @@ void restrict_values(const FieldSpec& field, const InputView& source, const Outp
                        : sample_count == 4 ? average_samples<4>
                                            : average_samples<2>;
   average(fine, 1 << shifts[0], offsets, {target, box.lower}, {field, box});
+}
+
+bool is_cell_admissible(const FieldSpec& field, const double* first_component, std::ptrdiff_t component_stride) {
+  thread_local std::vector<double> components;
+  components.resize(field.component_count);
+  for (int index = 0; index < field.component_count; ++index)
+    components[index] = first_component[index * component_stride];
+  return field.is_admissible(components);
 }
 
 void throw_weight_error(const FieldSpec& field, const Point& center, double weight) {

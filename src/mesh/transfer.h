@@ -26,6 +26,9 @@ struct FieldSpec : FieldOptions {
   std::optional<BlockId> halo_block;  ///< The received halos in the order of the links. See halo_reuse.h.
   /// Keeps a shifted ghost value between the two nearest values, because it becomes a bound of the limiter.
   bool clamps_twist_shift = false;
+  bool fills_walls = true;  ///< Otherwise receive_halos leaves out the ghost cells beyond walls.
+  /// True if a fine patch can lack the neighbor of a coarse cell beyond the face that the two patches share.
+  bool extrapolates_along_normal = false;
 
   /// True if a coarse value has two fine ones along `axis`.
   [[nodiscard]] bool is_divided(int axis) const { return level_shifts[axis] != 0 && face_axis != axis; }
@@ -89,6 +92,8 @@ template <typename Value>
   }
   return box;
 }
+
+[[nodiscard]] inline Box get_cell_box(const Index& cell) { return shift_box({{}, {1, 1, 1}}, cell); }
 
 /// The indices of `box` with `layer` in place of those along `axis`.
 [[nodiscard]] inline Box get_layer(Box box, int axis, int layer) {
@@ -172,6 +177,10 @@ inline void copy_values(const FieldSpec& field, const InputView& source, const O
 }
 /// The target has half the resolution.
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+
+/// Calls the field's is_admissible for the cell whose component 0 is at `first_component`.
+[[nodiscard]] bool is_cell_admissible(const FieldSpec& field, const double* first_component,
+                                      std::ptrdiff_t component_stride);
 
 [[noreturn]] void throw_weight_error(const FieldSpec& field, const Point& center, double weight);
 

@@ -1,0 +1,173 @@
+#include "mesh/cell_reconstruction.h"
+
+#include <cmath>
+#include <optional>
+#include <vector>
+
+namespace nudge::mesh {
+namespace {
+
+/// Relative variations of a component below this are noise. So is a component this much smaller than the next larger.
+constexpr double kNoiseRatio = 1e-13;
+/// The relative rounding error of a bound. Without it, the extrema of u and 1 - u would need different slopes.
+constexpr double kBoundTolerance = 0x1p-49;
+
+struct CoupledComponent {
+  CellReconstruction* cell;
+  double magnitude;
+
+  [[nodiscard]] ValueRange widen_range(ValueRange range) const {
+    range.min_value -= kBoundTolerance * magnitude;
+    range.max_value += kBoundTolerance * magnitude;
+    return range;
+  }
+};
+
+using ComponentGroup = std::span<const CoupledComponent>;
+using DifferenceMember = std::array<NeighborDifferences, 3> CellReconstruction::*;
+
+/// Slopes along other axes widen the range. Otherwise the rounding errors of a component that hardly varies along this
+/// axis would decide the slopes of all components.
+ValueRange get_slope_range(const CellReconstruction& cell, int slot) {
+  const double margin =
+      0.25 * std::max(std::abs(cell.max_slopes[(slot + 1) % 3]), std::abs(cell.max_slopes[(slot + 2) % 3]));
+  ValueRange range(cell.max_slopes[slot]);
+  range.include_value(margin);
+  range.include_value(-margin);
+  return range;
+}
+
+/// A `bias` of 0 gives the central slope, and -1 or 1 the one-sided slope toward the lower or upper neighbor.
+double compute_biased_slope(const NeighborDifferences& differences, double bias) {
+  return 0.125 * ((differences[0] + differences[1]) + bias * (differences[1] - differences[0]));
+}
+
+/// The smallest bias that limits the slopes of all components. Every bias is exact for linear data, so the extremum of
+/// one component leaves the others second order, where a common factor would remove their slopes.
+std::optional<double> find_common_bias(ComponentGroup group, DifferenceMember member, int slot) {
+  // An extrapolated difference can have the sign of the other one although the slope must be 0.
+  double min_bias = -2, max_bias = 2;
+  for (const CoupledComponent& component : group) {
+    const NeighborDifferences& differences = (component.cell->*member)[slot];
+    const ValueRange range = component.widen_range(get_slope_range(*component.cell, slot));
+    const double central = compute_biased_slope(differences, 0), rate = 0.125 * (differences[1] - differences[0]);
+    if (rate == 0) {
+      if (range.clamp_value(central) != central) return std::nullopt;
+      continue;
+    }
+    const double first = (range.min_value - central) / rate, second = (range.max_value - central) / rate;
+    min_bias = std::max(min_bias, std::min(first, second));
+    max_bias = std::min(max_bias, std::max(first, second));
+  }
+  if (!(min_bias <= max_bias)) return std::nullopt;
+  return std::clamp(0.0, min_bias, max_bias);
+}
+
+/// Limits the slopes of all of `group` if one bias can. Otherwise only those of `critical`, which is a part of it.
+void limit_group_slopes(ComponentGroup group, ComponentGroup critical, int slot) {
+  const auto set_slopes = [&](ComponentGroup limited, DifferenceMember member, double bias, double factor) {
+    for (const auto& [cell, magnitude] : group)
+      cell->slopes[slot] = factor * compute_biased_slope((cell->*member)[slot], bias);
+    for (const auto& [cell, magnitude] : limited)
+      cell->slopes[slot] = get_slope_range(*cell, slot).clamp_value(cell->slopes[slot]);
+  };
+  for (const ComponentGroup limited : {group, critical}) {
+    for (const DifferenceMember member : {&CellReconstruction::differences, &CellReconstruction::wall_differences}) {
+      if (const auto bias = find_common_bias(limited, member, slot)) return set_slopes(limited, member, *bias, 1);
+    }
+  }
+  double factor = 1;
+  for (const CoupledComponent& component : critical) {
+    const double slope = compute_biased_slope(component.cell->differences[slot], 0);
+    const ValueRange range = component.widen_range(get_slope_range(*component.cell, slot));
+    factor = std::min(factor, range.compute_scale(0, slope, slope));
+  }
+  set_slopes(critical, &CellReconstruction::differences, 0, factor);
+}
+
+/// True if central slopes would take a child out of the bounds. An extremum along one axis alone usually does not.
+bool is_critical(const CoupledComponent& component, int slot_count) {
+  const CellReconstruction& cell = *component.cell;
+  double max_change = 0;
+  for (int slot = 0; slot < slot_count; ++slot) max_change += std::abs(compute_biased_slope(cell.differences[slot], 0));
+  return component.widen_range(cell.bounds).compute_scale(cell.center, -max_change, max_change) < 1;
+}
+
+/// Takes what a component's slopes exceed its bounds mostly from its steepest axis, so that the other components keep
+/// their slopes along the other axes.
+void reduce_steepest_slopes(ComponentGroup group, int slot_count) {
+  std::array<double, 3> factors{1, 1, 1};
+  for (const CoupledComponent& component : group) {
+    const CellReconstruction& cell = *component.cell;
+    const ValueRange bounds = component.widen_range(cell.bounds);
+    const double max_change = std::abs(cell.slopes[0]) + std::abs(cell.slopes[1]) + std::abs(cell.slopes[2]);
+    const double excess_share = 1 - bounds.compute_scale(cell.center, -max_change, max_change);
+    if (excess_share == 0) continue;
+    std::array<double, 3> shares{};
+    for (int slot = 0; slot < slot_count; ++slot) shares[slot] = std::abs(cell.slopes[slot]) / max_change;
+    const double square_sum = shares[0] * shares[0] + shares[1] * shares[1] + shares[2] * shares[2];
+    for (int slot = 0; slot < slot_count; ++slot) {
+      factors[slot] = std::clamp(1 - excess_share * shares[slot] / square_sum, 0.0, factors[slot]);
+    }
+  }
+  for (const CoupledComponent& component : group) {
+    for (int slot = 0; slot < slot_count; ++slot) component.cell->slopes[slot] *= factors[slot];
+  }
+}
+
+/// Scales `terms` of all components by the largest factor that keeps the children within their bounds.
+/// split_changes(cell) returns the changes that stay, and those that are proportional to `terms`.
+template <typename Function>
+void scale_group_terms(ComponentGroup group, std::array<double, 3> CellReconstruction::*terms, int child_count,
+                       const Function& split_changes) {
+  double factor = 1;
+  for (const CoupledComponent& component : group) {
+    const ValueRange bounds = component.widen_range(component.cell->bounds);
+    const auto [fixed, scaled] = split_changes(*component.cell);
+    for (int child = 0; child < child_count; ++child) {
+      const double start = bounds.clamp_value(component.cell->center + fixed[child]);
+      factor = std::min(factor, bounds.compute_scale(start, scaled[child], scaled[child]));
+    }
+  }
+  for (const CoupledComponent& component : group) {
+    for (double& term : component.cell->*terms) term *= factor;
+  }
+}
+
+/// The mixed terms yield first, because they exceed the bounds at every smooth extremum.
+void limit_group(std::span<CoupledComponent> group, int slot_count, const ChildWeights* weights) {
+  const auto others = std::ranges::partition(
+      group, [=](const CoupledComponent& component) { return is_critical(component, slot_count); });
+  const ComponentGroup critical = group.first(group.size() - others.size());
+  for (int slot = 0; slot < slot_count; ++slot) limit_group_slopes(group, critical, slot);
+  reduce_steepest_slopes(group, slot_count);
+  const int child_count = 1 << slot_count;
+  scale_group_terms(group, &CellReconstruction::slopes, child_count, [&](const CellReconstruction& cell) {
+    return std::pair{ChildValues{}, compute_child_changes(cell.slopes, {}, child_count, weights)};
+  });
+  scale_group_terms(group, &CellReconstruction::cross, child_count, [&](const CellReconstruction& cell) {
+    return std::pair{compute_child_changes(cell.slopes, {}, child_count, weights),
+                     compute_child_changes({}, cell.cross, child_count, weights)};
+  });
+}
+
+}  // namespace
+
+void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights) {
+  thread_local std::vector<CoupledComponent> coupled;
+  coupled.clear();
+  for (CellReconstruction& cell : components) {
+    const double magnitude = cell.bounds.get_magnitude();
+    // The comparison also excludes NaNs and infinities.
+    if (cell.bounds.get_width() > kNoiseRatio * magnitude) coupled.push_back({&cell, magnitude});
+  }
+  // Small components form groups of their own, because they can also be related quantities in another unit.
+  std::ranges::sort(coupled, {}, &CoupledComponent::magnitude);
+  for (std::size_t first = 0, end = 1; end <= coupled.size(); ++end) {
+    if (end < coupled.size() && coupled[end - 1].magnitude >= kNoiseRatio * coupled[end].magnitude) continue;
+    if (end - first > 1) limit_group(std::span(coupled).subspan(first, end - first), slot_count, weights);
+    first = end;
+  }
+}
+
+}  // namespace nudge::mesh

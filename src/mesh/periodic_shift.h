@@ -1,0 +1,27 @@
+// The interpolation of a twist-shift. See journal/bugs/mesh/inadmissible-values.md.
+#pragma once
+
+#include "mesh/transfer.h"
+
+namespace nudge::mesh {
+
+struct PeriodicLine {
+  [[nodiscard]] double& get_value(int index, int component) const {
+    return first[index * stride + component * component_stride];
+  }
+
+  double* first;
+  std::ptrdiff_t stride;
+  int cell_count;
+  std::ptrdiff_t component_stride = 0;
+};
+
+/// Replaces value i of component 0 by the cubic interpolant at i + `distance`, which conserves the line's sum.
+void shift_periodic_line(const PeriodicLine& line, double distance);
+
+/// As shift_periodic_line, for all components of `field`. Around cells that its is_admissible rejects, the
+/// interpolation is linear and still conservative. With clamps_twist_shift, each result lies between the two nearest
+/// values instead. Both limits treat all components alike.
+void shift_field_line(const FieldSpec& field, const PeriodicLine& line, double distance);
+
+}  // namespace nudge::mesh

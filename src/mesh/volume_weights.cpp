@@ -1,0 +1,91 @@
+#include "mesh/volume_weights.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "mesh/value_range.h"
+
+namespace nudge::mesh {
+
+ChildWeights::ChildWeights(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell)
+    : field_(field), geometry_(geometry), cell_(cell) {
+  const PatchGeometry fine_geometry = rescale_geometry(field, geometry, true);
+  refine_box(field, get_cell_box(cell)).for_each_index([&](const Index& child) {
+    total_weight_ += weights_[count_++] = get_volume_weight(field, fine_geometry, child);
+  });
+}
+
+double ChildWeights::compute_mean(const ChildValues& values) const {
+  double sum = 0;
+  for (int child = 0; child < count_; ++child) sum += weights_[child] * values[child];
+  return sum / total_weight_;
+}
+
+double ChildWeights::compute_refinement_factor(double tolerance) const {
+  const double weight = get_volume_weight(field_, geometry_, cell_);
+  const double factor = count_ * weight / total_weight_;
+  if (std::abs(factor - 1) <= tolerance) return factor;
+  const Point center = geometry_.get_cell_center(cell_);
+  throw Error(fmt::format(
+      "the volume_weight of field '{}' is no cell mean: it is {:.9g} for the cell of level {} at ({:g}), but {:.9g} on "
+      "average for its children, so a regrid would rescale the field by a relative {:.2g}; return the mean over the "
+      "cell, such as r * r + dr * dr / 12 for r * r, or raise the field's volume_weight_tolerance, which is {:g}",
+      field_.name, weight, geometry_.level, fmt::join(std::span(center).first(field_.dimension_count), ", "),
+      total_weight_ / count_, std::abs(factor - 1), field_.volume_weight_tolerance));
+}
+
+double compute_rescaling_tolerance(const FieldSpec& field, const InputView& values) {
+  if (!field.volume_weight) return 0;
+  // Beyond this, the weight is not resolved, as r * r at the origin is at any resolution.
+  double tolerance = 0.01;
+  for (int component = 0; component < field.component_count; ++component) {
+    ValueRange range(*values.get_address({}, component));
+    field.owned_box.for_each_index(
+        [&](const Index& cell) { range.include_value(*values.get_address(cell, component)); });
+    if (range.get_magnitude() > 0) tolerance = std::min(tolerance, range.get_width() / range.get_magnitude());
+  }
+  return std::max(tolerance, field.volume_weight_tolerance);
+}
+
+Box refine_box(const FieldSpec& field, Box box) {
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    box.lower[axis] <<= field.level_shifts[axis];
+    box.upper[axis] <<= field.level_shifts[axis];
+  }
+  return box;
+}
+
+PatchGeometry rescale_geometry(const FieldSpec& field, PatchGeometry geometry, bool is_finer) {
+  const double ratio = is_finer ? 2 : 0.5;
+  geometry.level += is_finer ? 1 : -1;
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    if (field.level_shifts[axis] == 0) continue;
+    geometry.cell_size[axis] /= ratio;
+    geometry.center_offset[axis] = ratio * (geometry.center_offset[axis] - 0.5) + 0.5;
+  }
+  return geometry;
+}
+
+void restrict_weighted_values(const FieldSpec& field, const PatchGeometry& geometry, const InputView& source,
+                              const OutputView& target, const Box& box, bool conserves_integral) {
+  restrict_values(field, source, target, box);
+  if (!field.volume_weight) return;
+  const double tolerance = conserves_integral ? compute_rescaling_tolerance(field, source) : 0;
+  const PatchGeometry coarse_geometry = rescale_geometry(field, geometry, false);
+  box.for_each_index([&](const Index& cell) {
+    const ChildWeights weights(field, coarse_geometry, cell);
+    const double factor = conserves_integral ? weights.compute_refinement_factor(tolerance) : 1;
+    const Box children = refine_box(field, get_cell_box(cell));
+    for (int component = 0; component < field.component_count; ++component) {
+      // A correction of the unweighted mean keeps a constant field exactly constant.
+      double& mean = *target.get_address(cell, component);
+      ChildValues deviations{};
+      int count = 0;
+      children.for_each_index(
+          [&](const Index& child) { deviations[count++] = *source.get_address(child, component) - mean; });
+      mean = (mean + weights.compute_mean(deviations)) / factor;
+    }
+  });
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,48 @@
+// The volume_weight of a field in transfers between levels. See journal/bugs/mesh/volume-weight-between-levels.md.
+#pragma once
+
+#include <array>
+
+#include "mesh/transfer.h"
+
+namespace nudge::mesh {
+
+/// One value for each fine cell of a coarse cell, in memory order.
+using ChildValues = std::array<double, 8>;
+
+/// The volume weights of the fine cells of one coarse cell.
+class ChildWeights {
+ public:
+  /// `geometry` has the coarse resolution.
+  ChildWeights(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell);
+
+  [[nodiscard]] double compute_mean(const ChildValues& values) const;
+  /// The weight of the coarse cell over the mean of its children's: the factor by which a conservative refinement
+  /// changes a constant field. Throws Error if it differs from 1 by more than `tolerance`.
+  [[nodiscard]] double compute_refinement_factor(double tolerance) const;
+
+ private:
+  const FieldSpec& field_;
+  const PatchGeometry& geometry_;
+  Index cell_;
+  int count_ = 0;
+  ChildValues weights_{};
+  double total_weight_ = 0;
+};
+
+/// The relative amount by which a regrid may rescale the patch `values`, or 0 without a volume_weight. A smooth factor
+/// at cell centers needs a second-order amount, which is no error as long as the values vary by more.
+[[nodiscard]] double compute_rescaling_tolerance(const FieldSpec& field, const InputView& values);
+
+/// The fine cells of the coarse cells `box`.
+[[nodiscard]] Box refine_box(const FieldSpec& field, Box box);
+
+/// As restrict_values, with the field's volume_weight if it has one. `geometry` is that of `source`.
+/// If `conserves_integral`, each mean is divided by its refinement factor.
+void restrict_weighted_values(const FieldSpec& field, const PatchGeometry& geometry, const InputView& source,
+                              const OutputView& target, const Box& box, bool conserves_integral);
+
+/// The geometry with the same lower corner and twice the resolution if `is_finer`, else half of it.
+[[nodiscard]] PatchGeometry rescale_geometry(const FieldSpec& field, PatchGeometry geometry, bool is_finer);
+
+}  // namespace nudge::mesh
