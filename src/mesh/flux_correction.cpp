@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mesh/admissible_cells.h"
 #include "mesh/connection_transform.h"
 #include "mesh/halo.h"
 
@@ -21,6 +22,35 @@ enum class FluxRole : std::uint8_t { kNone, kSender, kReceiver };
 bool has_flux_role(const PatchStage& stage, FluxRole role) {
   return std::ranges::any_of(stage.get_links(), [&](const Link& link) { return get_flux_role(stage, link) == role; });
 }
+
+/// The faces that a patch shares with one neighbor, and the cells beside them.
+class LinkFaces {
+ public:
+  LinkFaces(const PatchStage& stage, const Link& link, std::span<const FieldSpec> fluxes)
+      : axis(link.get_face_axis()),
+        is_upper(link.direction[axis] > 0),
+        box(get_ghost_box(stage.program.topology, fluxes[axis], link)) {}
+
+  [[nodiscard]] Index get_cell(const Index& face) const { return shift_index(face, axis, is_upper ? -1 : 0); }
+  [[nodiscard]] Box get_cells() const { return shift_box(box, get_cell({})); }
+
+  /// Changes `state` as if the fluxes had been larger by `excess`.
+  void add_fluxes(const FieldSpec& spec, const PatchGeometry& geometry, const OutputView& excess,
+                  const OutputView& state) const {
+    box.for_each_index([&](const Index& face) {
+      const Index cell = get_cell(face);
+      const double weight = spec.volume_weight ? get_volume_weight(spec, geometry, cell) : 1;
+      const double factor = (is_upper ? -1 : 1) / (geometry.cell_size[axis] * weight);
+      for (int component = 0; component < spec.component_count; ++component) {
+        *state.get_address(cell, component) += factor * *excess.get_address(face, component);
+      }
+    });
+  }
+
+  int axis;
+  bool is_upper;
+  Box box;
+};
 
 /// Takes the fluxes from face fields.
 class FieldFluxCorrection final : public FluxCorrection {
@@ -116,11 +146,10 @@ FluxCorrection::FluxCorrection(const Program& program, Field state)
 
 void FluxCorrection::compile(Program& program) {
   send_task_ = program.add_task_type("send_fluxes", std::bind_front(&FluxCorrection::send_fluxes, this));
-  apply_task_ = program.add_task_type("apply_fluxes", [this](const PatchStage& stage, TaskContext& task) {
-    for (const Link& link : stage.get_links()) {
-      if (get_flux_role(stage, link) == FluxRole::kReceiver) correct_face(stage, task, link);
-    }
-  });
+  apply_task_ = program.add_task_type("apply_fluxes", std::bind_front(&FluxCorrection::apply_fluxes, this));
+  if (!program.fields[state_.index].is_admissible) return;
+  rejection_task_ =
+      program.add_task_type("apply_rejected_fluxes", std::bind_front(&FluxCorrection::apply_rejected_fluxes, this));
 }
 
 /// In a subcycle a fine patch sends the fluxes of each substep separately, so it needs no flux register.
@@ -136,14 +165,31 @@ void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builde
         builder.sends(link.id, get_channel(stage, 0).get_send_tag(link));
     }
   }
-  if (!has_flux_role(stage, FluxRole::kReceiver)) return;
-  declare_flux_reads(builder.add_task(apply_task_, 0, TaskKind::kCommunication).writes(get_current_block(state_)));
-  for (const Link& link : stage.get_links()) {
-    for (int substep = 0; get_flux_role(stage, link) == FluxRole::kReceiver && substep < count_fine_substeps(link);
-         ++substep) {
-      builder.receives(link.id, get_channel(stage, substep).get_receive_tag(link));
+  if (has_flux_role(stage, FluxRole::kReceiver)) {
+    declare_flux_reads(builder.add_task(apply_task_, 0, TaskKind::kCommunication).writes(get_current_block(state_)));
+    for (const Link& link : stage.get_links()) {
+      if (get_flux_role(stage, link) != FluxRole::kReceiver) continue;
+      for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
+        builder.receives(link.id, get_channel(stage, substep).get_receive_tag(link));
+      }
+      if (stage.program.fields[state_.index].is_admissible) builder.sends(link.id, get_rejection_tag(stage, link));
     }
   }
+  // After the task that applies fluxes, for which the finer neighbors wait.
+  bool has_rejection_task = false;
+  for (const Link& link : stage.get_links()) {
+    if (!awaits_rejection(stage, link)) continue;
+    if (!std::exchange(has_rejection_task, true)) {
+      builder.add_task(rejection_task_, 0, TaskKind::kCommunication).writes(get_current_block(state_));
+    }
+    builder.receives(link.id, get_channel(stage, 0).get_receive_tag(link));
+  }
+}
+
+bool FluxCorrection::awaits_rejection(const PatchStage& stage, const Link& link) const {
+  // A coarser neighbor answers once for two substeps.
+  return stage.program.fields[state_.index].is_admissible && get_flux_role(stage, link) == FluxRole::kSender &&
+         (!scope.is_in_subcycle || !link.is_coarser() || stage.get_cursor().substep % 2 == 1);
 }
 
 void FluxCorrection::send_fluxes(const PatchStage& stage, TaskContext& task) const {
@@ -160,12 +206,9 @@ void FluxCorrection::send_fluxes(const PatchStage& stage, TaskContext& task) con
   }
 }
 
-void FluxCorrection::correct_face(const PatchStage& stage, TaskContext& task, const Link& link) const {
-  const int axis = link.get_face_axis();
-  const bool is_upper = link.direction[axis] > 0;
-  const FieldSpec& spec = stage.program.fields[state_.index];
-  const OutputView state = view_field(spec, task.write_block(get_current_block(state_)));
-  const Box faces = get_ghost_box(stage.program.topology, fluxes_[axis], link);
+OutputView FluxCorrection::compute_excess(const PatchStage& stage, const TaskContext& task, const Link& link,
+                                          std::vector<double>& storage) const {
+  const auto [axis, is_upper, faces] = LinkFaces(stage, link, fluxes_);
   const InputView coarse_flux = read_fluxes(stage, task, fluxes_[axis], is_upper);
   std::array<InputView, 2> fine_fluxes;
   for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
@@ -180,19 +223,82 @@ void FluxCorrection::correct_face(const PatchStage& stage, TaskContext& task, co
       fine_fluxes[substep] = make_input_view(copy);
     }
   }
-  const PatchGeometry geometry = stage.get_geometry();
-  faces.for_each_index([&](const Index& face) {
-    const Index cell = shift_index(face, axis, is_upper ? -1 : 0);
-    const double weight = spec.volume_weight ? get_volume_weight(spec, geometry, cell) : 1;
-    const double factor = -link.direction[axis] / (geometry.cell_size[axis] * weight);
-    for (int component = 0; component < spec.component_count; ++component) {
-      double excess = -*coarse_flux.get_address(face, component);
+  const OutputView excess = make_scratch_view(storage, fluxes_[axis], faces);
+  for (int component = 0; component < fluxes_[axis].component_count; ++component) {
+    faces.for_each_index([&](const Index& face) {
+      double& value = *excess.get_address(face, component) = -*coarse_flux.get_address(face, component);
       for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
-        excess += *fine_fluxes[substep].get_address(face, component);
+        value += *fine_fluxes[substep].get_address(face, component);
       }
-      *state.get_address(cell, component) += factor * excess;
+    });
+  }
+  return excess;
+}
+
+void FluxCorrection::apply_fluxes(const PatchStage& stage, TaskContext& task) const {
+  const FieldSpec& spec = stage.program.fields[state_.index];
+  const OutputView state = view_field(spec, task.write_block(get_current_block(state_)));
+  const auto for_each_sender = [&](const auto& function) {
+    for (const Link& link : stage.get_links()) {
+      if (get_flux_role(stage, link) == FluxRole::kReceiver) function(link, LinkFaces(stage, link, fluxes_));
     }
+  };
+  SavedCells saved_cells(spec, state);
+  if (spec.is_admissible) {
+    for_each_sender([&](const Link& /*link*/, const LinkFaces& faces) { saved_cells.save_box(faces.get_cells()); });
+  }
+  thread_local std::vector<double> buffer;
+  for_each_sender([&](const Link& link, const LinkFaces& faces) {
+    faces.add_fluxes(spec, stage.get_geometry(), compute_excess(stage, task, link, buffer), state);
   });
+  const std::vector<Index> rejected_cells = saved_cells.list_invalidated_cells();
+  // The messages stay empty.
+  if (rejected_cells.empty()) return;
+  saved_cells.restore_cells(rejected_cells);
+  for_each_sender([&](const Link& link, const LinkFaces& faces) {
+    const OutputView excess = compute_excess(stage, task, link, buffer);
+    const MutableBytes message =
+        task.send(link.id, get_rejection_tag(stage, link), spec.count_values(faces.box) * sizeof(double));
+    const OutputView rejected = make_view(view_as<double>(message).data(), faces.box);
+    faces.box.for_each_index([&](const Index& face) {
+      const bool is_rejected = std::ranges::binary_search(rejected_cells, faces.get_cell(face));
+      for (int component = 0; component < spec.component_count; ++component) {
+        *rejected.get_address(face, component) = is_rejected ? -*excess.get_address(face, component) : 0;
+      }
+    });
+  });
+}
+
+void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext& task) const {
+  const Topology& topology = stage.program.topology;
+  std::vector<std::pair<const Link*, ConstBytes>> messages;
+  for (const Link& link : stage.get_links()) {
+    if (!awaits_rejection(stage, link)) continue;
+    const ConstBytes message = task.receive(link.id, get_channel(stage, 0).get_receive_tag(link));
+    if (!message.empty()) messages.emplace_back(&link, message);
+  }
+  if (messages.empty()) return;
+  const FieldSpec& spec = stage.program.fields[state_.index];
+  const OutputView state = view_field(spec, task.write_block(get_current_block(state_)));
+  SavedCells saved_cells(spec, state);
+  for (const auto& [link, message] : messages) saved_cells.save_box(LinkFaces(stage, *link, fluxes_).get_cells());
+  std::vector<double> buffer;
+  for (const auto& [link, message] : messages) {
+    const LinkFaces faces(stage, *link, fluxes_);
+    const FieldSpec& flux = fluxes_[faces.axis];
+    const InputView rejected =
+        make_view(view_as<double>(message).data(), get_sent_box(topology, flux, link->get_reverse()));
+    const OutputView excess = make_scratch_view(buffer, flux, faces.box);
+    (link->is_coarser() ? repeat_values : copy_values)(flux, rejected, excess, faces.box);
+    if (const Connection* connection = topology.find_transform(stage.get_location(), *link)) {
+      apply_transform(topology, *connection, flux,
+                      {state_, true, faces.is_upper, stage.get_geometry(), faces.box, excess});
+    }
+    faces.add_fluxes(spec, stage.get_geometry(), excess, state);
+  }
+  // The amount that returns can have left the cell at the face in the second substep.
+  for (const Index& cell : saved_cells.list_invalidated_cells())
+    mix_until_admissible(spec, stage.get_geometry(), state, cell);
 }
 
 }  // namespace nudge::mesh

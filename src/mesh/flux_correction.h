@@ -1,5 +1,7 @@
 // Replaces the flux through a coarse patch's face by the average of its finer neighbors' fluxes. At a connection
 // with a transform, patches of one level also compute different fluxes, and that of the upper face is used by both.
+// A cell that the replacement would make inadmissible keeps its own fluxes, and returns the difference to the senders.
+// See journal/bugs/mesh/inadmissible-values.md.
 #pragma once
 
 #include <array>
@@ -35,12 +37,22 @@ class FluxCorrection : public Operation {
     return scope.is_in_subcycle && link.is_finer() ? 2 : 1;
   }
   void send_fluxes(const PatchStage& stage, TaskContext& task) const;
-  void correct_face(const PatchStage& stage, TaskContext& task, const Link& link) const;
+  /// The flux over `link` minus the patch's own, on the faces that it covers. Stored in `storage`.
+  [[nodiscard]] OutputView compute_excess(const PatchStage& stage, const TaskContext& task, const Link& link,
+                                          std::vector<double>& storage) const;
+  void apply_fluxes(const PatchStage& stage, TaskContext& task) const;
+  /// True if the patch gets a message over `link` with the fluxes that its neighbor has rejected.
+  [[nodiscard]] bool awaits_rejection(const PatchStage& stage, const Link& link) const;
+  [[nodiscard]] MessageTag get_rejection_tag(const PatchStage& stage, const Link& link) const {
+    return get_channel(stage, count_fine_substeps(link) - 1).get_send_tag(link);
+  }
+  void apply_rejected_fluxes(const PatchStage& stage, TaskContext& task) const;
 
   Field state_;
   std::vector<FieldSpec> fluxes_;
   TaskType send_task_ = 0;
   TaskType apply_task_ = 0;
+  TaskType rejection_task_ = 0;
 };
 
 /// Appends `correction`. Inside a subcycle, the first one starts the prediction that subcycle.cpp describes.

@@ -130,6 +130,16 @@ void restrict_values(const FieldSpec& field, const InputView& source, const Outp
   average(fine, 1 << shifts[0], offsets, {target, box.lower}, {field, box});
 }
 
+void repeat_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {
+  const Index& shifts = field.level_shifts;
+  for (int component = 0; component < field.component_count; ++component) {
+    box.for_each_index([&](const Index& index) {
+      *target.get_address(index, component) =
+          *source.get_address({index[0] >> shifts[0], index[1] >> shifts[1], index[2] >> shifts[2]}, component);
+    });
+  }
+}
+
 bool is_cell_admissible(const FieldSpec& field, const double* first_component, std::ptrdiff_t component_stride) {
   thread_local std::vector<double> components;
   components.resize(field.component_count);

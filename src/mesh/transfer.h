@@ -177,6 +177,8 @@ inline void copy_values(const FieldSpec& field, const InputView& source, const O
 }
 /// The target has half the resolution.
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+/// The target has twice the resolution, and repeats each value.
+void repeat_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
 
 /// Calls the field's is_admissible for the cell whose component 0 is at `first_component`.
 [[nodiscard]] bool is_cell_admissible(const FieldSpec& field, const double* first_component,
