@@ -122,8 +122,9 @@ struct ReductionOptions {
   int lag = 0;
   double initial_value = 0;  ///< The result during the first `lag` steps.
   /// For a lagged minimum or maximum on an adaptive mesh: a contribution is proportional to the cell size to this
-  /// power, such as 1 for a CFL timestep, 2 for a diffusive one, or 0. Each patch then allows for the refinements that
-  /// can precede the result's use. Without it, the `lag` steps after a regrid wait for their own result.
+  /// power, such as 1 for a CFL timestep, 2 for a diffusive one, -1 for the maximum of a rate, or 0. A sign without
+  /// effect is refused. Each patch then allows for the refinements that can precede the result's use. Without it, the
+  /// `lag` steps after a regrid wait for their own result.
   std::optional<int> cell_size_exponent;
   /// With kPersistent, the step's last result is stored in its commit.
   Lifetime lifetime = Lifetime::kPersistent;
