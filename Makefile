@@ -94,29 +94,29 @@ test-packaging: compile-tests
 	$(COMPILER_LAUNCHERS) $(call run_pytest,build,$(call divide_jobs,4)) \
 	    tests/outside_project/check_packages.py tests/check_slurm.py
 
-# Builds and checks the program without root, for glibc 2.28. RAFT_PREFIX has libraft. See docs/packaging.md.
+# Builds without root for glibc 2.28, and checks that. RAFT_PREFIX has libraft. See docs/operations/installation.md.
 test-rootless:
 	scripts/check-rootless-build "$(RAFT_PREFIX)" $(JOBS)
 
-# Plants one-line faults in a copy of the tree, and checks that each fails its test. See docs/testing.md.
+# Plants one-line faults in a copy of the tree, and checks that each fails its test. See docs/internals/testing.md.
 test-planted-faults:
 	scripts/install-dependencies test
 	tests/planted_faults.py --jobs $(JOBS)
 
-# Simulates edge turbulence on 2 cores and draws it. See docs/examples.md.
+# Simulates edge turbulence on 2 cores and draws it. See docs/guide/examples.md.
 edge:
 	scripts/install-dependencies test
 	$(call build_preset,release,build,edge)
 	PYTHONPATH=python examples/edge/run.py build/bin/edge docs/images/edge.png
 
-# The program with all its libraries, and the library with its headers. See docs/packaging.md.
+# The program with all its libraries, and the library with its headers. See docs/operations/installation.md.
 package: build
 	mkdir -p dist
 	scripts/nudge-bundle build/bin/nudge dist/nudge-bundle.tar.gz
 	cpack --config build/CPackConfig.cmake -B build/cpack
 	cp build/cpack/nudge-*-sdk.tar.gz dist/
 
-# Options of benchmarks/compare.py go in BENCHMARK_OPTIONS. See docs/benchmarks.md.
+# Options of benchmarks/compare.py go in BENCHMARK_OPTIONS. See docs/reference/benchmarks.md.
 benchmark:
 	scripts/install-dependencies benchmark
 	$(call build_preset,release,build,nudge_program mpi_peer)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the programs of mesh_peers/ against AMReX, alternately, and compares the answers. See docs/benchmarks.md."""
+"""Times mesh_peers/ against AMReX, alternately, and compares the answers. See docs/reference/benchmarks.md."""
 
 import argparse
 import json

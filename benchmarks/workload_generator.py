@@ -1,4 +1,4 @@
-"""Draws stencil workloads of realistic size over every key of the format. docs/workloads.md describes the keys."""
+"""Draws stencil workloads of realistic size over every key of the format. See docs/reference/workloads.md."""
 
 import json
 import math

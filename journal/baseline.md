@@ -69,7 +69,7 @@ commits. Task CPU time agrees within 0.5%, except on uniform (234 against 238 s)
 ## Earlier comparisons
 
 The baseline also alternated with earlier commits (`nudge` below) on 24 pinned cores,
-through `benchmarks/compare.py --bin-dir`. The machine is that of [performance.md](../docs/performance.md). Rows with 3
+through `benchmarks/compare.py --bin-dir`. The machine is that of [performance.md](../docs/reference/performance.md). Rows with 3
 runs compare it with 5786061, and rows with 2 runs with ec6e045. Median and range:
 
 | workload | steps | runs | contender | steps per hour | lost, % |

@@ -61,7 +61,7 @@ Its first version avoided or repaired five situations. Each was then removed or 
 | After any machine was lost, `recover` ran on all nodes if they asked for it. | Nothing that was seen, but it would have excused any loss of the quorum. | Only if the disks show that the voters are lost, and on one node, as the manual says. |
 | No machine is lost for good before the first commit. | | Kept. |
 
-What remains is what `docs/guarantees.md` lists as not guaranteed: a full or failing archive at the end, the loss of too
+What remains is what `docs/reference/guarantees.md` lists as not guaranteed: a full or failing archive at the end, the loss of too
 many voters, and missing `--join` addresses at a first start. In the first two, the harness does what the manual tells the
 operator to do, and the run must then complete. It also gives an added node one `--join` address that still exists.
 

@@ -1,7 +1,7 @@
 # Loans of tasks within a step
 
 Release 0.1 balanced within a step by migrating patches, which scattered halos and needed snapshots, homes and brokers. Loans replace
-that; `docs/loans.md` has the design. A throwaway prototype was the mark to reach. It has no fault tolerance, hashing, authentication
+that; `docs/internals/loans.md` has the design. A throwaway prototype was the mark to reach. It has no fault tolerance, hashing, authentication
 or real halo data. "Machines" are one-core virtual ones. Figures are single runs unless several are listed, and vary by about 3%.
 
 [Early requests](early-requests.md) later replaced the requests described here.

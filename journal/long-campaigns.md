@@ -1,6 +1,6 @@
 # Long campaigns
 
-The question was what breaks or grows in a million steps and many jobs. `docs/performance.md` has the current figures.
+The question was what breaks or grows in a million steps and many jobs. `docs/reference/performance.md` has the current figures.
 
 ## The rate of very short steps: no change
 

@@ -1,7 +1,7 @@
 # Promise audit
 
 The five promises, the command-line contract and the manual were checked on real processes by an auditor that
-had written none of the code. The result is `docs/guarantees.md`. No wrong digest, wrong byte, gap or repeat was seen.
+had written none of the code. The result is `docs/reference/guarantees.md`. No wrong digest, wrong byte, gap or repeat was seen.
 The defects were at the edges of an invocation (its start, its end, the next one) and in the offline tools. The simulator
 covers neither: it has no signals, no exit, and no second process that touches a disk.
 
@@ -79,9 +79,9 @@ relay and the offline completion of the archive. Its auditor had written none of
 
 ## The promises
 
-The five in `docs/guarantees.md` are those of the requirements, and the README adds none. The same page promises further
-properties of stored data, and `docs/archive.md` that the archive receives every step that `--keep-every` selects.
-`docs/membership.md` promises that empty nodes do not found a second run. Reading found a defect in each of these last two.
+The five in `docs/reference/guarantees.md` are those of the requirements, and the README adds none. The same page promises further
+properties of stored data, and `docs/operations/archive.md` that the archive receives every step that `--keep-every` selects.
+`docs/internals/membership.md` promises that empty nodes do not found a second run. Reading found a defect in each of these last two.
 
 | defect | how it was shown | fix |
 |---|---|---|
@@ -259,7 +259,7 @@ wrong task total was seen. One documented bound, on memory, does not hold during
 | Exactly once | `tasks_applied` equals the reference's, with loans and audits. |
 | Strict order | No stream has a gap or a repeat, and no `running` status is stale. |
 | Pause | With 2 connected nodes, each gives a reason and nothing commits. |
-| Stored data in `docs/guarantees.md` | The random campaigns, and the reproducers of release 0.1's faults. Rows that only a unit test checks were not audited again. |
+| Stored data in `docs/reference/guarantees.md` | The random campaigns, and the reproducers of release 0.1's faults. Rows that only a unit test checks were not audited again. |
 
 ## What ran
 
@@ -291,7 +291,7 @@ All passed. Not covered: separate machines, and power loss outside the simulator
 
 ## Findings
 
-**Memory in a recovery.** `docs/storage.md` bounds a node by about 5 times its fields plus 100 MiB. With 0.5 MiB of fields a node (`cells = 32`,
+**Memory in a recovery.** `docs/internals/storage.md` bounds a node by about 5 times its fields plus 100 MiB. With 0.5 MiB of fields a node (`cells = 32`,
 `patch_cells = 8`, 6 nodes, `--commit-interval 250`), the peak was 63 MiB while spilling. After 2 kills it was 172 MiB under `tiles` and 284 MiB under
 `none`; shared memory reached 78 and 159 MiB. Repeated faults gave 403 MiB, and 359 MiB over TCP, so shared memory is not the whole
 cause. The rest is not identified. The page now states this exception, and the code is unchanged.
@@ -305,7 +305,7 @@ After a stop, the last progress line of that run shows 4,000 steps per hour, whe
 
 | change | verdict |
 |---|---|
-| `policy_test.cpp` was deleted with the old policies. | Too lax: its requirements still hold, such as that large patches do not bounce. 11 of its 12 tests are restored for `tiles`; the other, and one assertion, compared with a deleted policy. 10 pass with their old limits. One limited the balancer to 0.05% of the time, and `tiles` takes 0.0513% (simulated). It now has the 1% that `docs/loans.md` allows. |
+| `policy_test.cpp` was deleted with the old policies. | Too lax: its requirements still hold, such as that large patches do not bounce. 11 of its 12 tests are restored for `tiles`; the other, and one assertion, compared with a deleted policy. 10 pass with their old limits. One limited the balancer to 0.05% of the time, and `tiles` takes 0.0513% (simulated). It now has the 1% that `docs/internals/loans.md` allows. |
 | `RandomFaultTest` no longer requires that 5 or more machines survive 2 lost disks without `recover`. | Weaker: now only 3 intact voter logs must suffice. That is the documented rule, as a cluster may have shrunk to 3 voters. |
 | `ReexecutionTest` allows no repeated task after a kill 10 ms into a step. | It follows loans. The upper bounds are unchanged. |
 | The exactly-once checker ignores executions on private copies. | It follows loans, and now also checks runs with audits. A result that is applied twice shows only in the task total and the digest. |
@@ -324,7 +324,7 @@ byte, gap, repeat, rollback or wrong task total was seen. One run failed with a 
 | A node under `ulimit -v` got healthy nodes of its host evicted for failing links. By the code, it resets a link whose shared memory it cannot map. | The logs of the reproducer of a memory limit. | Such a node uses TCP. |
 | `status` named no task that hung in the trial. It also omitted borrowed tasks. | `test_status_of_stuck_run_names_its_tasks` | It asks the workers for their current calls, also while the state is `recovering`. |
 | `nudge_aliased_payloads` stored 16 KiB too little per payload and step, because metadata is now compressed and its chunk hashes are equal. | `test_scale_benchmarks.py` | The hashes are made distinct for LZ4. |
-| The trial initializes patches of any size on nodes that do not own them. | The same file | None: a size is unknown before the initializer has run. `docs/storage.md` states it. The test of the heap accounting keeps its limits under `none`, and a new one bounds the maximum under `tiles`. |
+| The trial initializes patches of any size on nodes that do not own them. | The same file | None: a size is unknown before the initializer has run. `docs/internals/storage.md` states it. The test of the heap accounting keeps its limits under `none`, and a new one bounds the maximum under `tiles`. |
 
 The first tests that I wrote for the first two defects passed without the fixes too. Their replacements fail without them.
 

@@ -6,7 +6,7 @@ were judged against these figures.
 ## One machine
 
 The machine is an idle virtual one: 32 AMD EPYC cores, 125 GiB, Linux 6.18, ext4 on one virtual disk that all nodes share.
-Contenders alternate on 24 pinned cores, and every answer is checked; [benchmarks.md](../docs/benchmarks.md) has the method.
+Contenders alternate on 24 pinned cores, and every answer is checked; [benchmarks.md](../docs/reference/benchmarks.md) has the method.
 Nudge commits every step on 3 nodes, and the MPI peers store nothing. The nodes of `nudge run` talk over Unix sockets
 without frame tags; TCP with tags, as `nudge node` uses, loses about 1.5 points more on drift. For example:
 
@@ -60,7 +60,7 @@ radius 2.5 and speed 0.3.
 | interior_backlog: at most 4% | 2.1% | met | |
 | uniform: at most 4% | 10.0% | missed; MPI is faster | 7 to 9 points are overhead, and 1 to 3 are idle. |
 | uniform: at most 1.5 us per task | 5.8 us at 8c9d383 | missed | [A flat profile](task-overhead.md). This is the worker's user code outside the application, with halo packing and hashing. |
-| heavy_patch: median commit gap within 15% of 0.18 s | 0.20 s in two runs | met in those | The third run committed in bursts, so its median of 0.008 s says nothing. Lost time is high because the initial 6 GiB go 3 times to the one disk; see [Large states](../docs/performance.md#large-states). |
+| heavy_patch: median commit gap within 15% of 0.18 s | 0.20 s in two runs | met in those | The third run committed in bursts, so its median of 0.008 s says nothing. Lost time is high because the initial 6 GiB go 3 times to the one disk; see [Large states](../docs/reference/performance.md#large-states). |
 | 3 x 8 loses no more than 24 x 1 | campaign 2.4% against 3.0; uniform 9.0% against 10.0 | met | |
 
 A node has one event loop for its messages and copies. Simulated on `campaign.toml`, it keeps up with 48 workers but
@@ -142,7 +142,7 @@ policies alternated. The runs on 16 and 64 used separate parts of the 256 at the
 ### 1,000 machines
 
 A step has about 200,000 tasks. During these runs, 2 machines could not reach many of the others, and their messages were
-[rerouted](../docs/wire-format.md#rerouting).
+[rerouted](../docs/reference/wire-format.md#rerouting).
 
 | measure | result | target |
 |---|---|---|
@@ -179,7 +179,7 @@ A tenth that is chosen at random can hold all 3 copies of a record. The run then
 
 ## Simulated
 
-These figures come from [the simulator](../docs/simulator.md), at commit 2f2a09b, from one seed, with every step committed.
+These figures come from [the simulator](../docs/reference/simulator.md), at commit 2f2a09b, from one seed, with every step committed.
 `benchmarks/stealing/measure_scale.py` runs each experiment; [the journal](simulated-comparison.md) compares
 the policies.
 

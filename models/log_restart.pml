@@ -1,4 +1,4 @@
-/* The restart rule of the replicated log, for spin. docs/membership.md explains the rule.
+/* The restart rule of the replicated log, for spin. docs/internals/membership.md explains the rule.
  *
  * Property: an acknowledged entry is in every later history.
  *

@@ -1,4 +1,4 @@
-# A toolchain and libraries for building without root. The programs then need glibc 2.28. See docs/packaging.md.
+# A toolchain and libraries for building without root, against glibc 2.28. See docs/operations/installation.md.
 channels: [conda-forge]
 dependencies:
   - sysroot_linux-64=2.28

@@ -1,4 +1,4 @@
-"""The steps of one run that must stay readable, by the rules of docs/settings.md and docs/archive.md."""
+"""The steps of one run that must stay readable, by the rules of docs/operations/settings.md and archive.md."""
 
 import math
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""Each rule of docs/api-rules.md gives the same named error under `reference`, `simulate` and `run`."""
+"""Each rule of docs/reference/api-rules.md gives the same named error under `reference`, `simulate` and `run`."""
 
 import json
 import subprocess

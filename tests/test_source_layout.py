@@ -1,4 +1,4 @@
-"""Checks the source tree against the component table of docs/architecture.md, and the links between documents."""
+"""Checks src/ against the component table of docs/internals/architecture.md, and the links between documents."""
 
 import re
 from collections import defaultdict
@@ -9,7 +9,7 @@ ROOT = Path(__file__).resolve().parent.parent
 
 def list_components() -> list[str]:
     """Returns the directories of src/ in the order of the table."""
-    section = (ROOT / "docs/architecture.md").read_text().split("## Components")[1].split("\n## ")[0]
+    section = (ROOT / "docs/internals/architecture.md").read_text().split("## Components")[1].split("\n## ")[0]
     cells = re.findall(r"^\| (`[^|]*)\|", section, re.MULTILINE)
     return [name for cell in cells for name in re.findall(r"`(\w+)`", cell)]
 

@@ -1,4 +1,4 @@
-// The settings of the synthetic stencil application, and their TOML form. docs/workloads.md describes each key.
+// The settings of the synthetic stencil application, and their TOML form. See docs/reference/workloads.md.
 #pragma once
 
 #include <array>

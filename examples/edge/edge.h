@@ -1,4 +1,4 @@
-// Drift-reduced turbulence in the edge of a tokamak. docs/examples.md has the equations.
+// Drift-reduced turbulence in the edge of a tokamak. docs/guide/examples.md has the equations.
 //
 // x is radial and z binormal, both in sound gyroradii. y follows the magnetic field, from 0 at the inner divertor
 // target to 1 at the outer one. Times are in inverse ion gyrofrequencies.

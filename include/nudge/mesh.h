@@ -1,7 +1,7 @@
 // Block-structured adaptive meshes in 2D and 3D, on the core API.
 //
 // A Simulation describes one step as a program: kernels, loops and control functions that every patch runs in the
-// order in which they were added. The library derives the tasks, halo exchanges and regridding. See docs/mesh.md.
+// order in which they were added. The library derives the tasks, halo exchanges and regridding. See docs/guide/mesh.md.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // The arguments of the operations that couple distant cells: elliptic solves, tridiagonal solves and sums along axes.
-// See docs/solvers.md.
+// See docs/guide/solvers.md.
 #pragma once
 
 #include <cstdint>

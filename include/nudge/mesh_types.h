@@ -72,7 +72,7 @@ struct ArrayView {
   int component_count = 0;
   detail::IndexLimits limits{};
 
-  /// Throws Error for an index that the task must not access. See "Index checks" in docs/mesh.md.
+  /// Throws Error for an index that the task must not access. See "Index checks" in docs/guide/mesh.md.
   [[nodiscard, gnu::always_inline]] Value& operator()(int i, int j, int k = 0, int component = 0) const {
 // The loops of Region are as fast with the checks as without. A kernel's own loops vectorize only without them, but a
 // bad index then gives wrong values and no error. So define this only after a checked run. See journal/index-checks.md.

@@ -1,4 +1,4 @@
-"""Streams the committed steps of a Nudge run, and reads their patches as NumPy arrays. See docs/python.md."""
+"""Streams the committed steps of a Nudge run, and reads their patches as NumPy arrays. See docs/guide/python.md."""
 
 from nudge.client import Client, CommittedStep, SavedStep
 from nudge.errors import NudgeError

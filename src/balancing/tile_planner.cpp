@@ -1,4 +1,4 @@
-// The default policy. docs/stealing.md explains it.
+// The default policy. docs/internals/load-balancing.md explains it.
 #include <algorithm>
 #include <cmath>
 

@@ -1,4 +1,4 @@
-// Samples this node's waits, and carries the samples to the tree root. docs/degraded-nodes.md explains it.
+// Samples this node's waits, and carries the samples to the tree root. docs/internals/degraded-nodes.md explains it.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Decides when this node lends tasks to its partners, and when it asks them for tasks. See docs/loans.md.
+// Decides when this node lends tasks to its partners, and when it asks them for tasks. See docs/internals/loans.md.
 #pragma once
 
 #include <optional>

@@ -112,7 +112,7 @@ TEST(LargeEntryTest, RootAwaitsTheTransferOfItsSnapshot) {
   EXPECT_EQ(run_with_resume(5), Epoch{2});
 }
 
-/// Expected to fail: see the known issues in README.md.
+/// Expected to fail: see docs/known-issues.md.
 TEST(LargeEntryTest, ResumeOfSevenNodesEvictsNone) {
   const Epoch last_epoch = run_with_resume(7);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_epoch, Epoch{2}), "last_epoch");

@@ -1,4 +1,4 @@
-// The small state of a mesh patch that its stages are built from. docs/mesh.md gives the stored layout.
+// The small state of a mesh patch that its stages are built from. docs/guide/mesh.md gives the stored layout.
 #pragma once
 
 #include <array>

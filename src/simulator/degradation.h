@@ -26,7 +26,7 @@ struct ScheduledDegradation {
   Duration duration{};
 };
 
-/// docs/simulator.md defines the `severity` of each `kind`. Throws Error if either is invalid.
+/// docs/reference/simulator.md defines the `severity` of each `kind`. Throws Error if either is invalid.
 [[nodiscard]] Degradation parse_degradation(const std::string& kind, double severity);
 /// Returns one slow resource, of a random severity.
 [[nodiscard]] Degradation draw_degradation(SeededRandom& random);

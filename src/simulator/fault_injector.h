@@ -61,7 +61,7 @@ class FaultInjector final : public ClusterObserver {
   void start();
   /// Cuts the power of all machines, maybe empties or rolls back the two erasable disks, and starts the nodes again.
   void restart_cluster();
-  /// Judges from the disks alone whether the log lacks the quorum that docs/membership.md promises a restart for.
+  /// Judges from the disks alone whether the log lacks the restart quorum of docs/internals/membership.md.
   [[nodiscard]] bool are_voters_lost() const;
   /// If too many voters are gone for good for the log to restart, and all nodes ask for `recover`, runs it on one
   /// node and returns true.

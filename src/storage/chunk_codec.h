@@ -1,4 +1,4 @@
-// Lossless compression of one chunk. docs/storage.md has the format.
+// Lossless compression of one chunk. docs/reference/segment-format.md has the format.
 #pragma once
 
 #include <array>

@@ -1,4 +1,5 @@
-// The bytes of a segment file: a sequence of batches, each with records of one step. See docs/storage.md.
+// The bytes of a segment file: a sequence of batches, each with records of one step.
+// See docs/reference/segment-format.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

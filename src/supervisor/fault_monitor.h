@@ -16,7 +16,7 @@
 namespace nudge {
 
 /// Adds this node's faults to the IncidentLog, and does what that concludes: it fails the run, or it restarts or ends
-/// this process, so that recovery runs the task on another node. See docs/debugging.md.
+/// this process, so that recovery runs the task on another node. See docs/guide/debugging.md.
 class FaultMonitor final : public NodeObserver {
  public:
   /// Adds itself to the observers of `node`, which has not started. All arguments must outlive it.

@@ -1,4 +1,4 @@
-// The layout of a frame. docs/wire-format.md describes it.
+// The layout of a frame. docs/reference/wire-format.md describes it.
 #pragma once
 
 #include <cstddef>

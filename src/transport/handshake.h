@@ -1,4 +1,4 @@
-// The mutual proof of the cluster secret that opens a connection. docs/wire-format.md gives the sequence.
+// The mutual proof of the cluster secret that opens a connection. docs/reference/wire-format.md gives the sequence.
 #pragma once
 
 #include <array>

@@ -111,7 +111,7 @@ def test_example_builds_from_the_cpack_archive(name: str, sdk_option: str, tmp_p
 def test_program_of_the_porting_guide_runs(sdk_option: str, tmp_path: Path) -> None:
     project = tmp_path / "project"
     project.mkdir()
-    code_blocks = re.findall("```cpp(.*?)```", (REPOSITORY / "docs/porting.md").read_text(), re.DOTALL)
+    code_blocks = re.findall("```cpp(.*?)```", (REPOSITORY / "docs/guide/porting.md").read_text(), re.DOTALL)
     (project / "heat.cpp").write_text(code_blocks[0])
     shutil.copy(REPOSITORY / "examples/heat/CMakeLists.txt", project)
     check_local_run(build_project(project, tmp_path, sdk_option) / "heat", tmp_path / "data")

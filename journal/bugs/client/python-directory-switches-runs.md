@@ -1,6 +1,6 @@
 # A Python `Client(directory)` gave another run's patches under the first run's digests
 
-**Found by** a model tester of the clients, who reused the directory while the loop of `docs/python.md` had a backlog.
+**Found by** a model tester of the clients, who reused the directory while the loop of `docs/guide/python.md` had a backlog.
 
 **Cause.** Each method is a process, and only the `addresses` form shared the pinned run. A `watch` of stopped directories also checked
 the run only once, but read later commit files by path.

@@ -1,6 +1,6 @@
 # Layout changes and drains ignored the memory budget
 
-**Found by** a model reader of docs/stealing.md and docs/storage.md, which listed these as limits.
+**Found by** a model reader of docs/internals/load-balancing.md and docs/internals/storage.md, which listed these as limits.
 
 **Cause.** A layout was chosen by its times alone. A drained tile went to the least busy node. One node beyond its budget raised the budget of all
 to its size. `barrier` had no budget.

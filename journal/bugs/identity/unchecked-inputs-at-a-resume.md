@@ -1,6 +1,6 @@
 # A resume accepted changed libraries, data files and floating-point modes
 
-**Found by** a model tester of documented limits, from docs/run-identity.md.
+**Found by** a model tester of documented limits, from docs/reference/run-identity.md.
 
 **Cause.** System libraries and the files that string parameters name were compared between nodes, but never stored. The
 fingerprint tested whether subnormal results are flushed, and not whether subnormal operands are read as zero.

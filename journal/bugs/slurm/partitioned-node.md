@@ -10,6 +10,6 @@ Each case ran once with Slurm 22.05, with blackhole routes on one host, which ke
 | 3, so the run is paused | the other hosts | `stop`, which reaches all nodes | Requeued after 94 s. |
 | 3, so the run is paused | the other hosts and the client | `stop` | Still `RUNNING` after 130 s. Requeued 98 s after a later SIGUSR1. |
 
-In the last case the node stays paused, [as documented](../../../docs/membership.md#joining-and-rejoining), and its heartbeat keeps the stopped
+In the last case the node stays paused, [as documented](../../../docs/internals/membership.md#joining-and-rejoining), and its heartbeat keeps the stopped
 nodes from reporting the end. They can't tell it from [a majority that still has unarchived steps](stop-of-an-isolated-node.md).
 `srun` can't forward a signal to that host either, so the job ends after Slurm's own signal before the time limit.
