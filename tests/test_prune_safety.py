@@ -137,7 +137,7 @@ def test_pruned_run_stays_pruned_after_a_copy(data_directory, tmp_path):
 
 
 def read_batch_steps(node_directory):
-    """Returns the step of each batch header in the segments of `node_directory`. See docs/reference/segment-format.md."""
+    """Returns the step of each batch in the segments of `node_directory`. See docs/reference/segment-format.md."""
     steps = set()
     for path in node_directory.glob("*.segment"):
         try:
