@@ -79,6 +79,10 @@ struct TridiagonalProblem {
   /// A number as `lower` or `upper` that belongs to a derivative is right on one level only, so it fails the step where
   /// `axis` is refined. Set this if the numbers are meant for all levels, as in a filter of the shortest waves.
   bool is_independent_of_cell_size = false;
+  /// For the volume_weight w of the solution, or else of the source, if it varies along `axis`. kApply multiplies
+  /// `lower` and `upper` by w of their face over w of their cell, and keeps the sum of the three coefficients. That
+  /// turns -d/dx (D du/dx) into -d/dx (w D du/dx) / w.
+  Weighting weighting = Weighting::kCheck;
 };
 
 /// Gives each cell the integral of weight * source over the line, surface or volume that extends from it along `axes`.
@@ -88,6 +92,8 @@ struct AxisSum {
   std::vector<int> axes;  ///< All by default.
   Operand weight = 1.0;
   bool is_average = false;  ///< Divides by the integral of `weight`.
+  /// For the volume_weight of the source, or else of `weight` or the result. kApply multiplies `weight` by it.
+  Weighting weighting = Weighting::kCheck;
 };
 
 /// For a kernel without interior tasks. Sets each cell of `result` to the value of `source` at shift.distance further

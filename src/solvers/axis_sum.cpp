@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "solvers/krylov.h"
+#include "solvers/line_interpolation.h"
 
 namespace nudge::mesh {
 namespace {
@@ -16,6 +17,16 @@ namespace {
 struct ProfileTile {
   std::vector<double> own_and_coarser;
   std::vector<double> finer;
+  double measure = 0;  ///< The length, area or volume that own_and_coarser covers.
+};
+
+/// What a record has beside its profiles.
+struct ProfileSummary {
+  PatchLocation location;
+  double measure = 0;
+  /// The range of weight * source, or for an average of the source where it has a weight.
+  double min_value = std::numeric_limits<double>::max();
+  double max_value = std::numeric_limits<double>::lowest();
 };
 
 /// The change of `profile` across `cell` along `axis`: second-order accurate for smooth values, and 0 next to a jump.
@@ -45,35 +56,41 @@ struct ProfileChange {
   double max_magnitude = 0;  ///< Among all children of the cell.
 };
 
-/// From the center of `cell` to `offsets`. With `keeps_sign`, it leaves at least a quarter of the cell's value.
-ProfileChange compute_profile_change(const ConstArray& profile, const Index& cell, const Point& offsets,
-                                     bool keeps_sign) {
+/// From the center of `cell` to `offsets`, and at most `limit` for any child.
+ProfileChange compute_profile_change(const ConstArray& profile, const Index& cell, const Point& offsets, double limit) {
   ProfileChange change;
   for (int axis = 0; axis < 3; ++axis) {
     const double axis_change = offsets[axis] == 0 ? 0 : offsets[axis] * estimate_profile_slope(profile, cell, axis);
     change.value += axis_change;
     change.max_magnitude += std::abs(axis_change);
   }
-  const double limit = 0.75 * std::abs(profile[cell]);
-  if (!keeps_sign || change.max_magnitude <= limit) return change;
+  if (change.max_magnitude <= limit) return change;
   return {limit / change.max_magnitude * change.value, limit};
 }
 
+/// The part of a value that a child may lose in a profile of one sign.
+constexpr double kMaxRelativeChange = 0.75;
+
 class ProfileTiles {
  public:
-  ProfileTiles(const Topology& topology, AxisSet summed_axes, const Index& extents)
+  ProfileTiles(const Topology& topology, AxisSet summed_axes, const Index& extents, bool has_slopes)
       : topology_(topology),
         summed_axes_(summed_axes),
         split_axes_(get_refined_axes(topology) & ~summed_axes),
-        extents_(extents) {}
+        extents_(extents),
+        has_slopes_(has_slopes) {}
 
   /// Returns the patch's tile.
-  const ProfileTile& add_patch(PatchLocation location, std::span<const double> profiles) {
+  const ProfileTile& add_patch(const ProfileSummary& summary, std::span<const double> profiles) {
+    min_value_ = std::min(min_value_, summary.min_value);
+    max_value_ = std::max(max_value_, summary.max_value);
+    PatchLocation location = summary.location;
     for (int axis = 0; axis < 3; ++axis) {
       if (summed_axes_[axis]) location.position[axis] = 0;
     }
     ProfileTile& tile = open_tile(location, profiles.size());
     add_multiple(1, profiles, tile.own_and_coarser.data());
+    tile.measure += summary.measure;
     return tile;
   }
 
@@ -129,14 +146,21 @@ class ProfileTiles {
     const bool has_one_sign = std::ranges::min(values) >= 0 || std::ranges::max(values) <= 0;
     const ConstArray value_profile = view_dense(std::as_const(values).data(), extents_);
     const ConstArray weight_profile = view_dense(weights.data(), extents_);
+    const double measure = weights.empty() ? parent.measure : 1;
+    tile.measure += parent.measure;
     for_each_value(location, tile, [&](std::size_t index, std::size_t start, const Index& cell, const Point& offsets) {
       if (start > 0) return;
-      const ProfileChange change = compute_profile_change(value_profile, cell, offsets, has_one_sign);
+      // The slope of an outermost cell is an extrapolation, which only the range of the inputs bounds.
+      const double value = value_profile[cell];
+      double limit = std::max(0.0, std::min(value - measure * min_value_, measure * max_value_ - value));
+      if (has_one_sign) limit = std::min(limit, kMaxRelativeChange * std::abs(value));
+      const ProfileChange change = compute_profile_change(value_profile, cell, offsets, has_slopes_ ? limit : 0);
       if (weights.empty()) {
         tile.own_and_coarser[index] += value_profile[cell] + change.value;
         return;
       }
-      const ProfileChange weight_change = compute_profile_change(weight_profile, cell, offsets, true);
+      const ProfileChange weight_change =
+          compute_profile_change(weight_profile, cell, offsets, kMaxRelativeChange * weight_profile[cell]);
       const double weight = weight_profile[cell] + weight_change.value;
       // The children's changes cancel, because all have the same factor.
       const double min_weight = weight_profile[cell] - weight_change.max_magnitude;
@@ -149,6 +173,9 @@ class ProfileTiles {
   AxisSet summed_axes_;
   AxisSet split_axes_;  ///< Along which a tile's children halve it.
   Index extents_;
+  bool has_slopes_;
+  double min_value_ = ProfileSummary().min_value;
+  double max_value_ = ProfileSummary().max_value;
   std::map<PatchLocation, ProfileTile> tiles_;
 };
 
@@ -158,6 +185,8 @@ AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name,
     : CollectiveOperation(program, std::move(operation_name), sum.result, sum.axes), sum_(sum) {
   add_operand(program, "the source", sum.source);
   add_operand(program, "the weight", sum.weight);
+  const std::array<Operand, 3> operands{sum.source, sum.weight, sum.result.field};
+  volume_weight_ = OperationWeight(program, name, sum.weighting, get_grid(), operands);
   const AxisSet axes = get_grid().axes;
   for (const Connection& connection : program.topology.get_options().connections) {
     if (!axes[connection.axis]) continue;
@@ -188,6 +217,16 @@ void AxisSumOperation::declare_tasks(const PatchStage& stage, StageBuilder& buil
   get_tree(stage).declare_reply(builder.add_task(write_task_).writes(get_result_block()));
 }
 
+void AxisSumOperation::include_volume_weight(const PatchStage& stage, const MutableArray& weights) const {
+  if (!volume_weight_.is_applied() && !volume_weight_.needs_check()) return;
+  const std::vector<double> factors = volume_weight_.evaluate_cells(stage);
+  if (volume_weight_.is_applied()) return multiply_elements(factors, weights);
+  const std::optional<int> axis = volume_weight_.find_varying_axis(stage, factors);
+  if (axis && !volume_weight_.is_included_in(weights, view_dense(factors.data(), weights.extents))) {
+    volume_weight_.throw_weighting_error(stage, *axis, "the weight");
+  }
+}
+
 void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) const {
   const PatchGrid& grid = get_grid();
   double cell_measure = 1;
@@ -197,6 +236,7 @@ void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) con
   const MutableArray weights = view_dense(&storage[grid.count_cells()], grid.extents);
   load_operand(stage, task, "the source", sum_.source, sources);
   load_operand(stage, task, "the weight", sum_.weight, weights, cell_measure, sum_.is_average);
+  include_volume_weight(stage, weights);
 
   const std::size_t profile_size = count_elements(get_grid().get_profile_extents());
   std::vector<double> profiles(2 * profile_size);
@@ -207,20 +247,30 @@ void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) con
     weight_sums[cell] += weights[cell];
   });
   if (!sum_.is_average) profiles.resize(profile_size);
+  const std::size_t summed_cell_count = grid.count_cells() / profile_size;
+  ProfileSummary summary{stage.get_location(), cell_measure * static_cast<double>(summed_cell_count)};
+  for (std::size_t index = 0; can_have_levels(stage.program) && index < grid.count_cells(); ++index) {
+    if (sum_.is_average && weights.origin[index] == 0) continue;
+    const double value = sources.origin[index] * (sum_.is_average ? 1 : weights.origin[index] / cell_measure);
+    summary.min_value = std::min(summary.min_value, value);
+    summary.max_value = std::max(summary.max_value, value);
+  }
   ArrayPacker record;
-  record.append_value(stage.get_location());
+  record.append_value(summary);
   record.append_array(profiles);
   get_tree(stage).send_record(task, record);
 }
 
 void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task) const {
   const std::vector<GatheredRecord> records = get_tree(stage).receive_records(task);
-  ProfileTiles tiles(stage.program.topology, get_grid().axes, get_grid().get_profile_extents());
+  ProfileTiles tiles(
+      stage.program.topology, get_grid().axes, get_grid().get_profile_extents(),
+      select_line_interpolation(stage.program.fields[sum_.result.field.index]) != LineInterpolation::kConstant);
   std::vector<const ProfileTile*> patch_tiles;
   for (const GatheredRecord& record : records) {
     ArrayUnpacker arrays(record.bytes);
-    const auto location = arrays.read_value<PatchLocation>();
-    patch_tiles.push_back(&tiles.add_patch(location, arrays.read_array()));
+    const auto& summary = arrays.read_value<ProfileSummary>();
+    patch_tiles.push_back(&tiles.add_patch(summary, arrays.read_array()));
   }
   tiles.combine_levels();
   const std::size_t profile_size = count_elements(get_grid().get_profile_extents());

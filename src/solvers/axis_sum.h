@@ -2,6 +2,7 @@
 #pragma once
 
 #include "solvers/collective_operation.h"
+#include "solvers/operation_weight.h"
 
 namespace nudge::mesh {
 
@@ -13,11 +14,14 @@ class AxisSumOperation final : public CollectiveOperation {
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
 
  private:
+  /// Multiplies `weights` by the volume_weight, or throws Error if they need it and are not found to contain it.
+  void include_volume_weight(const PatchStage& stage, const MutableArray& weights) const;
   void sum_patch(const PatchStage& stage, TaskContext& task) const;
   void answer_sums(const PatchStage& stage, TaskContext& task) const;
   void write_result(const PatchStage& stage, TaskContext& task) const;
 
   AxisSum sum_;
+  OperationWeight volume_weight_;
   TaskType sum_task_ = 0;
   TaskType answer_task_ = 0;
   TaskType write_task_ = 0;

@@ -81,7 +81,7 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
       }
       const double pivot =
           select_pivot(center[cell] - factor * upper[cell - stride], sums[cell] - lower[cell] - upper[cell]);
-      if (!(std::abs(pivot) > kMinRelativePivot * magnitude)) throw_pivot_error(name, pivot, magnitude);
+      if (!(std::abs(pivot) > min_relative_pivot * magnitude)) throw_pivot_error(name, pivot, magnitude);
       const double inverse = 1 / pivot;
       lower[cell] *= inverse;
       sums[cell] *= inverse;

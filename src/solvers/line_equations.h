@@ -30,6 +30,8 @@ struct LineEquations {
   void substitute_ends(std::span<const double> ends, const MutableArray& solution) const;
 
   int axis;
+  /// A pivot below this part of its terms is an error. 0 suits row sums that were not computed from the diagonals.
+  double min_relative_pivot = kMinRelativePivot;
   std::array<MutableArray, 2> off_diagonals;  ///< Lower and upper.
   MutableArray diagonals;
   MutableArray sources;

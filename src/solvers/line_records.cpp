@@ -11,7 +11,7 @@ namespace nudge::mesh {
 void throw_pivot_error(std::string_view name, double pivot, double magnitude) {
   throw Error(fmt::format(
       "'{}' has a line that is singular within rounding: a pivot is {:g} where the coefficients are about {:g}; make "
-      "its equations strictly diagonally dominant, such as by a positive a above 1e-14 b / cell_size^2",
+      "its equations strictly diagonally dominant, such as by a positive a, or fix the value at a wall",
       name, pivot, magnitude));
 }
 

@@ -8,6 +8,7 @@ template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::compile(Program& program) {
   check_range(this->name, "the cell count of a patch along the axis", this->get_grid().extents[get_axis()], 2,
               std::numeric_limits<int>::max());
+  scheme_ = {select_line_interpolation(program.fields[this->accesses.written_fields.front().index]), kMinPivot};
   equations_block_ = this->reserve_work_block(program);
   eliminate_task_ =
       program.add_task_type(this->name + ".eliminate", std::bind_front(&LineSolve::eliminate_cells, this));
@@ -50,7 +51,8 @@ std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchSta
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskContext& task) const {
-  const LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
+  LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
+  equations.min_relative_pivot = kMinPivot;
   load_equations(stage, task, equations);
   contribute_cycle_count(stage, task, 0);
   ArrayPacker factors;
@@ -61,7 +63,10 @@ void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskCon
     has_factors |= !lines.empty();
     ArrayPacker record;
     slice.reduce_to_ends(this->name, stage, record);
-    if (kCanRotate) record.append_array(lines);
+    if (kCanRotate) {
+      record.append_array(lines);
+      record.append_array(evaluate_side_weights(stage, get_slice(stage, index)));
+    }
     this->get_tree(stage, index, index).send_record(task, record);
   }
   if (!has_factors) return;
@@ -78,7 +83,8 @@ void LineSolve<Base, Coupling>::solve_ends(const PatchStage& stage, TaskContext&
   const Box slice = get_slice(stage, index);
   const PatchGrid grid{{slice.get_extent(0), slice.get_extent(1), slice.get_extent(2)}, this->get_grid().axes};
   const std::vector<GatheredRecord> records = tree.receive_records(task);
-  tree.send_replies(task, records, {}, solve_line_system(this->name, stage.program.topology, grid, Coupling, records));
+  tree.send_replies(task, records, {},
+                    solve_line_system(this->name, stage.program.topology, grid, Coupling, records, scheme_));
 }
 
 template <typename Base, OuterCoupling Coupling>

@@ -22,11 +22,17 @@ class LineSolve : public Base {
   [[nodiscard]] int get_axis() const { return std::countr_zero(this->get_grid().axes.to_ulong()); }
 
  private:
-  /// The equations of an elliptic solve are always diagonally dominant.
+  /// The equations of an elliptic solve are always diagonally dominant, and their row sums are exact.
   static constexpr bool kCanRotate = Coupling == OuterCoupling::kToGhost;
+  static constexpr double kMinPivot = kCanRotate ? kMinRelativePivot : 0;
 
   virtual void load_equations(const PatchStage& stage, const TaskContext& task,
                               const LineEquations& equations) const = 0;
+  /// The volume_weight of the faces on the lower and then the upper side of `slice`, if the root needs it.
+  [[nodiscard]] virtual std::vector<double> evaluate_side_weights(const PatchStage& /*stage*/,
+                                                                  const Box& /*slice*/) const {
+    return {};
+  }
 
   std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
@@ -34,6 +40,7 @@ class LineSolve : public Base {
   void solve_ends(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 
+  LineScheme scheme_;
   BlockId equations_block_ = 0;  ///< The LineEquations, then the factors of rotate_lines if there are any.
   TaskType eliminate_task_ = 0;
   TaskType solve_task_ = 0;

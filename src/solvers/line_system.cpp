@@ -15,6 +15,12 @@ constexpr int kMaxInterpolationPassCount = 200;
 constexpr double kInterpolationTolerance = 1e-13;
 constexpr double kMaxUncorrectedRoundingError = 1e-10;
 constexpr double kMaxStallTolerance = 1e-5;
+/// The interpolation terms enter as opposite fluxes. Above this rounding error of the pivots, a pass turns a change of
+/// the terms into a larger error, unless its result is corrected before the terms are computed from it.
+constexpr double kMaxSingleCorrectionError = 1.0 / 16;
+constexpr int kExtraCorrectionCount = 2;
+/// With interpolation terms, even the corrected solution has an error of about epsilon^2 / relative pivot.
+constexpr double kMinRelativePivotAcrossLevels = 1e-22;
 constexpr int kMaxUnacceleratedPassCount = 30;
 constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsilon();
 
@@ -37,8 +43,12 @@ struct CellCoupling {
 class LineSystem {
  public:
   LineSystem(std::string_view name, const Topology& topology, const PatchGrid& grid, OuterCoupling coupling,
-             std::span<const GatheredRecord> records)
-      : name_(name), grid_(grid), refined_axes_(get_refined_axes(topology)), links_(match_links(records, grid.axes)) {
+             std::span<const GatheredRecord> records, const LineScheme& scheme)
+      : name_(name),
+        grid_(grid),
+        scheme_(scheme),
+        refined_axes_(get_refined_axes(topology)),
+        links_(match_links(records, grid.axes)) {
     std::vector<double> outer_coefficients;
     std::vector<ReducedCell>& cells = elimination_.cells;
     LineGraph graph;
@@ -61,11 +71,14 @@ class LineSystem {
         couplings_.push_back({start + end, start + other_end, -ends[end].inner});
         outer_coefficients.push_back(ends[end].outer);
       }
-      if (coupling == OuterCoupling::kToGhost) graph.patches.push_back({ends, arrays.read_array<RotatedLine>()});
+      if (coupling == OuterCoupling::kToFace) continue;
+      graph.patches.push_back({ends, arrays.read_array<RotatedLine>()});
+      append_values(face_weights_, arrays.read_array());
     }
     for (const GatheredLink& entry : links_) connect_ends(entry, coupling, outer_coefficients, graph);
     std::ranges::stable_sort(elimination_.patch_starts, std::greater{}, [&](int start) { return cells[start].level; });
     if (!has_row_sums_) select_methods(graph);
+    if (!branch_faces_.empty() && scheme.interpolation != LineInterpolation::kLinear) collect_bounds();
     elimination_.eliminate_cells();
     elimination_.for_each_cell([&](int cell) { check_pivot(cells[cell]); });
   }
@@ -96,10 +109,25 @@ class LineSystem {
     }
   }
 
+  [[nodiscard]] bool has_maximum_principle(int cell) const {
+    return has_row_sums_ || methods_[cell] == LineMethod::kRowSums;
+  }
+
+  void collect_bounds() {
+    SolutionBounds& bounds = bounds_.emplace();
+    elimination_.for_each_cell([&](int cell) {
+      const double sign = std::copysign(1.0, elimination_.cells[cell].diagonal);
+      if (has_maximum_principle(cell)) bounds.add_equation(sign * row_sums_[cell], sign * sources_[cell]);
+    });
+    if (!bounds.has_finite_bound()) bounds_.reset();
+  }
+
   /// select_line_methods has tested the pivots of the cells that have no row sum.
   void check_pivot(const ReducedCell& cell) {
     const bool has_row_sum = !std::isnan(cell.row_sum);
-    if (has_row_sum && !(kMinRelativePivot * cell.magnitude * std::abs(cell.diagonal) < 1)) {
+    const double min_pivot =
+        std::max(scheme_.min_relative_pivot, branch_faces_.empty() ? 0 : kMinRelativePivotAcrossLevels);
+    if (has_row_sum && !(min_pivot * cell.magnitude * std::abs(cell.diagonal) < 1)) {
       throw_pivot_error(name_, 1 / cell.diagonal, cell.magnitude);
     }
     double& max_error = has_row_sum ? rounding_error_ : non_dominant_rounding_error_;
@@ -113,17 +141,15 @@ class LineSystem {
   [[nodiscard]] std::vector<double> iterate_interpolation(std::vector<double>& terms) const {
     double previous_change = std::numeric_limits<double>::infinity();
     const bool needs_correction = rounding_error_ > kMaxUncorrectedRoundingError;
+    const bool needs_extra_corrections = !terms.empty() && rounding_error_ > kMaxSingleCorrectionError;
     const double stall_tolerance = std::max(std::min(rounding_error_, kMaxUncorrectedRoundingError),
                                             std::min(non_dominant_rounding_error_, kMaxStallTolerance));
     std::vector<double> guess;
     for (int pass = 0;; ++pass) {
-      std::vector<double> values = sources_;
-      for_each_residual_term(guess, terms, [&](std::size_t cell, double term) { values[cell] += term; });
-      elimination_.substitute_values(values);
-      double change = 0;
-      for (std::size_t cell = 0; cell < guess.size(); ++cell) {
-        change = std::max(change, std::abs(values[cell]));
-        values[cell] += guess[cell];
+      std::vector<double> values = guess;
+      double change = correct_solution(terms, values);
+      for (int index = 0; needs_extra_corrections && index < kExtraCorrectionCount; ++index) {
+        change = correct_solution(terms, values);
       }
       if (rotation_) rotation_->write_solution(terms, 1, values);
       std::vector<double> next_terms = compute_interpolation_terms(values);
@@ -135,7 +161,8 @@ class LineSystem {
       if (change <= kInterpolationTolerance * magnitude) return values;
       if (change >= std::exchange(previous_change, change)) {
         if (change <= stall_tolerance * magnitude) return values;
-        if (needs_correction && change <= estimate_correction_error(guess, terms)) return values;
+        if (needs_correction && !needs_extra_corrections && change <= estimate_correction_error(guess, terms))
+          return values;
       }
       if (pass == kMaxInterpolationPassCount) {
         throw Error(fmt::format(
@@ -151,12 +178,27 @@ class LineSystem {
     }
   }
 
+  /// Solves for the residual of `values`, adds the result to them and returns its largest element. Empty `values`
+  /// become the solution, and the result is then 0.
+  double correct_solution(std::span<const double> terms, std::vector<double>& values) const {
+    std::vector<double> corrections = sources_;
+    for_each_residual_term(values, terms, [&](std::size_t cell, double term) { corrections[cell] += term; });
+    elimination_.substitute_values(corrections);
+    double change = 0;
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      change = std::max(change, std::abs(corrections[cell]));
+      corrections[cell] += values[cell];
+    }
+    values = std::move(corrections);
+    return change;
+  }
+
   /// A line without row sums can amplify its interpolation terms, and the passes would then diverge. This replaces its
   /// `next_terms` by the limit of the passes, which are linear there. `scale` bounds next_terms - terms.
   void accelerate_terms(std::span<const double> terms, double scale, std::span<double> next_terms) const {
     const auto for_each_face = [&](const auto& function) {
       for (std::size_t index = 0; index < terms.size(); ++index) {
-        if (methods_[branch_faces_[index].coarse_cell] != LineMethod::kRowSums) function(index);
+        if (!has_maximum_principle(branch_faces_[index].coarse_cell)) function(index);
       }
     };
     const auto subtract_response = [&](std::span<const double> changes) {
@@ -230,6 +272,20 @@ class LineSystem {
     return view_dense(&values[get_first_cell(entry)], extents);
   }
 
+  /// The share of each fine face of `entry` in the volume_weight of its coarse face. Equal shares would not conserve
+  /// the weighted integral.
+  [[nodiscard]] std::vector<double> compute_weighted_shares(const GatheredLink& entry,
+                                                            const PatchInterface& interface) const {
+    const double* weights = &face_weights_[get_first_cell(links_[entry.reverse_index])];
+    std::vector<double> sums(interface.count_faces()), shares(sums.size());
+    const MutableArray coarse_sums = view_dense(sums.data(), view_side(entry, face_weights_).extents);
+    interface.for_each_face(coarse_sums, 0, [&](double& sum, int face) { sum += weights[face]; });
+    interface.for_each_face(coarse_sums, 0, [&](double sum, int face) {
+      shares[face] = sum > 0 ? weights[face] / sum : interface.get_own_share();
+    });
+    return shares;
+  }
+
   /// Handles each interface once: from its coarser side, or else from its lower side.
   void connect_ends(const GatheredLink& entry, OuterCoupling coupling, std::span<const double> outer_coefficients,
                     LineGraph& graph) {
@@ -240,10 +296,13 @@ class LineSystem {
     const PatchInterface interface(grid_, refined_axes_, entry.link);
     // This patch's cell size, relative to the distance between the two cell centers.
     const double size_ratio = is_branch && refined_axes_[axis] ? 4.0 / 3 : 1;
+    const auto shares =
+        is_branch && !face_weights_.empty() ? compute_weighted_shares(entry, interface) : std::vector<double>();
     interface.for_each_face(view_side(entry, outer_coefficients), 0, [&](const double& outer, int face) {
       const auto cell = static_cast<int>(&outer - outer_coefficients.data());
       const int other_cell = get_first_cell(links_[entry.reverse_index]) + face;
-      double own = outer * interface.get_own_share();
+      const double share = shares.empty() ? interface.get_own_share() : shares[face];
+      double own = outer * share;
       double other = outer_coefficients[other_cell];
       if (coupling == OuterCoupling::kToFace) {
         own = other = combine_in_series(own, other);
@@ -253,7 +312,7 @@ class LineSystem {
       }
       if (!has_row_sums_) {
         graph.faces.push_back({cell, other_cell, is_branch ? static_cast<int>(branch_faces_.size()) : kNoTerm,
-                               size_ratio * interface.get_own_share(), 2 - size_ratio});
+                               size_ratio * share, 2 - size_ratio});
       }
       elimination_.cells[cell].diagonal += own;
       elimination_.cells[other_cell].diagonal += other;
@@ -267,23 +326,36 @@ class LineSystem {
 
   [[nodiscard]] std::vector<double> compute_interpolation_terms(std::span<const double> values) const {
     std::vector<double> terms(branch_faces_.size());
-    std::span<double> remaining = terms;
+    if (scheme_.interpolation == LineInterpolation::kConstant) return terms;
+    const SlopeLimiter limiter =
+        scheme_.interpolation == LineInterpolation::kMonotone ? SlopeLimiter::kMonotonizedCentral : SlopeLimiter::kNone;
+    std::vector<double> limited_terms(bounds_ ? terms.size() : 0);
+    std::span<double> remaining = terms, remaining_limited = limited_terms;
     for (const GatheredLink& entry : links_) {
       if (!entry.link.is_finer()) continue;
-      PatchInterface(grid_, refined_axes_, entry.link)
-          .add_interpolation_terms(view_side(entry, values), take_prefix(remaining, elimination_.line_count));
+      const PatchInterface interface(grid_, refined_axes_, entry.link);
+      const ConstArray side = view_side(entry, values);
+      interface.add_interpolation_terms(side, take_prefix(remaining, interface.count_faces()));
+      if (bounds_)
+        interface.add_limited_terms(side, *bounds_, limiter, take_prefix(remaining_limited, interface.count_faces()));
+    }
+    for (std::size_t index = 0; index < limited_terms.size(); ++index) {
+      if (has_maximum_principle(branch_faces_[index].coarse_cell)) terms[index] = limited_terms[index];
     }
     return terms;
   }
 
   std::string_view name_;
   PatchGrid grid_;
+  LineScheme scheme_;
   AxisSet refined_axes_;
   std::vector<GatheredLink> links_;
   LineElimination elimination_;
   bool has_row_sums_ = true;         ///< In all equations.
   std::vector<LineMethod> methods_;  ///< By cell, unless has_row_sums_.
   std::optional<LineRotationSystem> rotation_;
+  std::optional<SolutionBounds> bounds_;  ///< Of the lines with a maximum principle, if their terms are limited.
+  std::vector<double> face_weights_;
   std::vector<double> sources_;
   std::vector<double> row_sums_;  ///< Before the elimination, like couplings_.
   std::vector<CellCoupling> couplings_;
@@ -295,9 +367,10 @@ class LineSystem {
 }  // namespace
 
 std::vector<double> solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
-                                      OuterCoupling coupling, std::span<const GatheredRecord> records) {
+                                      OuterCoupling coupling, std::span<const GatheredRecord> records,
+                                      const LineScheme& scheme) {
   const ScopedTrapMask trap_mask;
-  return LineSystem(name, topology, grid, coupling, records).compute_replies();
+  return LineSystem(name, topology, grid, coupling, records, scheme).compute_replies();
 }
 
 }  // namespace nudge::mesh

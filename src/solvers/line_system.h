@@ -4,6 +4,8 @@
 #include <string_view>
 
 #include "solvers/interfaces.h"
+#include "solvers/line_interpolation.h"
+#include "solvers/line_records.h"
 
 namespace nudge::mesh {
 
@@ -13,10 +15,16 @@ enum class OuterCoupling : std::uint8_t {
   kToGhost,  ///< In the ghost cell, which is interpolated linearly.
 };
 
+struct LineScheme {
+  LineInterpolation interpolation = LineInterpolation::kLinear;
+  double min_relative_pivot = kMinRelativePivot;  ///< As in LineEquations.
+};
+
 /// Returns the reply to one record after another: see line_records.h. Throws Error that names the operation if a line
 /// is singular.
 [[nodiscard]] std::vector<double> solve_line_system(std::string_view name, const Topology& topology,
                                                     const PatchGrid& grid, OuterCoupling coupling,
-                                                    std::span<const GatheredRecord> records);
+                                                    std::span<const GatheredRecord> records,
+                                                    const LineScheme& scheme = {});
 
 }  // namespace nudge::mesh

@@ -20,6 +20,7 @@ TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name,
   add_operand(program, "diagonal", problem.diagonal);
   add_operand(program, "upper", problem.upper);
   add_operand(program, "the source", problem.source);
+  weight_ = TridiagonalWeight(program, name, problem, get_grid());
 }
 
 void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext& task,
@@ -35,6 +36,17 @@ void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext
   cells.for_each_index([&](const Index& cell) {
     equations.row_sums[cell] = compute_row_sum(lower[cell], equations.diagonals[cell], upper[cell]);
   });
+  weight_.include_in_equations(stage, equations);
+  apply_wall_conditions(stage, equations);
+  cells.for_each_index([&](const Index& cell) {
+    const double sign = std::copysign(1.0, equations.diagonals[cell]);
+    if (sign * lower[cell] > 0 || sign * upper[cell] > 0 || sign * equations.row_sums[cell] < 0) {
+      equations.row_sums[cell] = std::numeric_limits<double>::quiet_NaN();
+    }
+  });
+}
+
+void TridiagonalSolve::apply_wall_conditions(const PatchStage& stage, const LineEquations& equations) const {
   const PatchGeometry geometry = stage.get_geometry();
   get_grid().for_each_side([&](int axis, bool is_upper) {
     if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
@@ -51,12 +63,10 @@ void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext
       outward(p, q) = 0;
     });
   });
-  cells.for_each_index([&](const Index& cell) {
-    const double sign = std::copysign(1.0, equations.diagonals[cell]);
-    if (sign * lower[cell] > 0 || sign * upper[cell] > 0 || sign * equations.row_sums[cell] < 0) {
-      equations.row_sums[cell] = std::numeric_limits<double>::quiet_NaN();
-    }
-  });
+}
+
+std::vector<double> TridiagonalSolve::evaluate_side_weights(const PatchStage& stage, const Box& slice) const {
+  return weight_.evaluate_sides(stage, slice);
 }
 
 void TridiagonalSolve::check_constants(const PatchStage& stage, const TaskContext& task,
