@@ -7,8 +7,10 @@ namespace {
 
 /// A row depends strongly on the columns whose coupling is at least this share of its largest.
 constexpr double kStrengthThreshold = 0.25;
-/// A diagonal below this share of the fine diagonals that were summed into it is rounding error: a null space.
-constexpr double kNullDiagonalShare = 1e-14;
+/// A diagonal below this share of the fine diagonals that were summed into it has lost digits to cancellation.
+constexpr double kInaccurateDiagonalShare = 1e-10;
+/// Below this share it belongs to a null space, or to a mode whose rounding errors would swamp all others.
+constexpr double kNullDiagonalShare = 1e-24;
 
 /// Compressed sparse rows.
 struct SparseRows {
@@ -64,6 +66,7 @@ struct LevelMatrix {
   SparseRows off_diagonals;
   std::vector<double> diagonals;
   std::vector<double> magnitudes;  ///< The weighted sum of the finest level's diagonals under each row.
+  std::vector<double> row_sums;    ///< Without the rounding errors of the diagonals.
 };
 
 /// visit_entries(add) must call add(row, column, value) for each entry, the same each time.
@@ -201,6 +204,22 @@ SparseRows create_interpolation(const LevelMatrix& matrix, const SparseRows& str
   return weights;
 }
 
+/// The image of the interpolated constant 1. It is computed from the small amounts by which that falls short of 1.
+std::vector<double> compute_constant_image(const LevelMatrix& matrix, const SparseRows& weights) {
+  std::vector<double> deficits(matrix.row_sums.size(), 1);
+  for (int row = 0; row < weights.count_rows(); ++row) {
+    weights.for_each_entry(row, [&](int, double weight) { deficits[row] -= weight; });
+  }
+  std::vector<double> image(deficits.size());
+  for (int row = 0; row < weights.count_rows(); ++row) {
+    double sum = matrix.row_sums[row] * (1 - deficits[row]);
+    matrix.off_diagonals.for_each_entry(
+        row, [&](int column, double value) { sum += value * (deficits[row] - deficits[column]); });
+    image[row] = sum;
+  }
+  return image;
+}
+
 /// transpose(weights) * matrix * weights.
 LevelMatrix create_coarse_matrix(const LevelMatrix& matrix, const SparseRows& weights, int coarse_count) {
   std::vector<int> positions(coarse_count, -1);
@@ -214,16 +233,25 @@ LevelMatrix create_coarse_matrix(const LevelMatrix& matrix, const SparseRows& we
     matrix.off_diagonals.for_each_entry(row, add_term);
   }
   const SparseRows restriction = transpose_rows(weights, coarse_count);
-  LevelMatrix coarse{{}, std::vector<double>(coarse_count), std::vector<double>(coarse_count)};
+  LevelMatrix coarse{
+      {}, std::vector<double>(coarse_count), std::vector<double>(coarse_count), std::vector<double>(coarse_count)};
+  const std::vector<double> constant_image = compute_constant_image(matrix, weights);
   std::ranges::fill(positions, -1);
   for (int row = 0; row < coarse_count; coarse.off_diagonals.end_row(), ++row) {
     restriction.for_each_entry(row, [&](int point, double weight) {
       coarse.magnitudes[row] += weight * matrix.magnitudes[point];
+      coarse.row_sums[row] += weight * constant_image[point];
       product.for_each_entry(point, [&](int column, double value) {
         if (column != row) return coarse.off_diagonals.accumulate_entry(column, weight * value, positions);
         coarse.diagonals[row] += weight * value;
       });
     });
+  }
+  // Where a row stands for a whole region that is nearly isolated, its diagonal is about its row sum.
+  for (int row = 0; row < coarse_count; ++row) {
+    if (coarse.diagonals[row] > kInaccurateDiagonalShare * coarse.magnitudes[row]) continue;
+    coarse.diagonals[row] = coarse.row_sums[row];
+    coarse.off_diagonals.for_each_entry(row, [&](int, double value) { coarse.diagonals[row] -= value; });
   }
   return coarse;
 }
@@ -234,7 +262,7 @@ LevelMatrix assemble_matrix(std::span<const double> masses, std::span<const Coup
       if (row != column && conductance > 0) add_entry(row, column, conductance);
     }
   });
-  LevelMatrix matrix{.diagonals = {masses.begin(), masses.end()}};
+  LevelMatrix matrix{.diagonals = {masses.begin(), masses.end()}, .row_sums = {masses.begin(), masses.end()}};
   std::vector<int> positions(masses.size(), -1);
   for (int row = 0; row < terms.count_rows(); matrix.off_diagonals.end_row(), ++row) {
     terms.for_each_entry(row, [&](int column, double conductance) {

@@ -51,6 +51,10 @@ class EllipticOperation : public CollectiveOperation {
 
  protected:
   [[nodiscard]] const EllipticProblem& get_problem() const { return problem_; }
+  /// The volume_weight of each cell, or nothing unless it is applied.
+  [[nodiscard]] std::vector<double> evaluate_applied_weights(const PatchStage& stage) const {
+    return weight_.is_applied() ? weight_.evaluate_cells(stage) : std::vector<double>();
+  }
   /// Evaluates the operands, without the wall conditions.
   void discretize_problem(const PatchStage& stage, const TaskContext& task, const Conductances& conductances,
                           const MutableArray& sources) const;

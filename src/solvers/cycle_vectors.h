@@ -33,11 +33,11 @@ using TraceSource = std::function<std::span<const double>(const Link&)>;
 /// Each function accesses only the blocks of the levels that it names.
 class CycleVectors {
  public:
-  CycleVectors(const PatchStage& stage, TaskContext& task, const CycleBlocks& blocks, AxisSet axes)
+  CycleVectors(const PatchStage& stage, TaskContext& task, const CycleBlocks& blocks, const PatchGrid& grid)
       : stage_(stage),
         task_(task),
         blocks_(blocks),
-        hierarchy_(axes, ArrayUnpacker(task.read_block(blocks.hierarchy))) {}
+        hierarchy_(grid, ArrayUnpacker(task.read_block(blocks.hierarchy))) {}
 
   [[nodiscard]] const PatchHierarchy& get_hierarchy() const { return hierarchy_; }
   void allocate_coarse_vectors() const;

@@ -99,6 +99,19 @@ TEST(EllipticWeight, AppliedWeightConservesTheWeightedIntegral) {
   }
 }
 
+TEST(EllipticWeight, SingularProblemHasWeightedMeans) {
+  TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 16, .boundaries = kAllWalls});
+  const Field solution = mesh.add_field(get_noise, {.volume_weight = get_cylindrical_weight});
+  const Field source = mesh.add_field([](const Point& point) { return 5 + point[0] * point[0]; });
+  mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = source, .weighting = Weighting::kApply});
+  mesh.run_steps();
+  // The solution for the source r^2 - 1/2 whose mean with the weight r is 0.
+  const auto get_exact = [](const Point& point) {
+    return std::pow(point[0], 2) / 8 - std::pow(point[0], 4) / 16 - 1.0 / 24;
+  };
+  EXPECT_LT(mesh.measure_max_error(solution, get_exact), 1e-4);
+}
+
 /// u = cos(2 r) in a sphere, with an inhomogeneous Neumann condition at r = 1.
 TEST(EllipticWeight, AppliedWeightGivesSecondOrder) {
   const auto measure_error = [](int patch_cells, const std::vector<int>& axes) {

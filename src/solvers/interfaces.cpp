@@ -10,7 +10,8 @@ PatchInterface::PatchInterface(const PatchGrid& grid, AxisSet refined_axes, cons
     : axis_(link.get_face_axis()),
       is_upper_(link.direction[axis_] > 0),
       is_neighbor_finer_(link.is_finer()),
-      is_neighbor_coarser_(link.is_coarser()) {
+      is_neighbor_coarser_(link.is_coarser()),
+      interpolates_(link.is_finer() && grid.interpolates_traces) {
   for (int slot = 0; slot < 2; ++slot) {
     const int axis = get_tangential_axes(axis_)[slot];
     extents_[slot] = grid.extents[axis];
@@ -24,7 +25,7 @@ PatchInterface::PatchInterface(const PatchGrid& grid, AxisSet refined_axes, cons
 
 void PatchInterface::compute_trace(const ConstArray& values, std::span<double> trace) const {
   for_each_face(values, 0, [&](double value, int face) { trace[face] = value; });
-  if (is_neighbor_finer_) add_interpolation_terms(values, trace);
+  if (interpolates_) add_interpolation_terms(values, trace);
 }
 
 inline double PatchInterface::compute_term(const GridLayer<const double>& layer, int p, int q, int slot,

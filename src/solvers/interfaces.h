@@ -64,6 +64,7 @@ class PatchInterface {
   bool is_upper_;
   bool is_neighbor_finer_;
   bool is_neighbor_coarser_;
+  bool interpolates_;
   double fine_share_ = 1;
   // By tangential axis. Face p adjoins cell (offset + p) >> shift.
   std::array<int, 2> extents_{};

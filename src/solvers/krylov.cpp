@@ -17,6 +17,9 @@ constexpr double kStagnantReduction = 0.9;
 /// The iteration has stalled if this many cycles do not reduce the residual to this share.
 constexpr int kStallWindowCycleCount = 16;
 constexpr double kStallReduction = 0.1;
+/// The limiter changes the equations, so the cycles after a failed test reduce its residual only to this share.
+constexpr double kLimiterReduction = 0.03;
+constexpr int kMaxTestCount = 32;
 /// If less of an image's square is outside the stored images, its norm would be inaccurate, and the method restarts.
 constexpr double kMinOrthogonalShare = 1e-8;
 /// Bounds the relative rounding error of an inner product.
@@ -45,6 +48,12 @@ NUDGE_VECTOR_LOOPS void add_multiple(double factor, std::span<const double> valu
   for (std::size_t index = 0; index < values.size(); ++index) target[index] += factor * values[index];
 }
 
+void accumulate_array(ArrayUnpacker& record, std::vector<double>& sums) {
+  const std::span<const double> terms = record.read_array();
+  sums.resize(terms.size());
+  add_multiple(1, terms, sums.data());
+}
+
 std::span<const double> KrylovUpdate::apply_values(std::span<const double> values, std::span<double> history,
                                                    std::size_t offset, std::size_t stride, double sign,
                                                    double* target) const {
@@ -68,17 +77,25 @@ std::span<const double> KrylovUpdate::apply_values(std::span<const double> value
   return history.subspan(own_slot * stride + offset, values.size());
 }
 
-KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
-                                        std::span<const double> products) {
-  std::shift_left(recent_norms_.begin(), recent_norms_.end(), 1);
+KrylovUpdate KrylovControl::plan_update(std::string_view name, double tolerance, int max_cycle_count,
+                                        KrylovAction action, int cycle, std::span<const double> products) {
+  const bool is_guess = action == KrylovAction::kTestGuess;
+  const bool is_test = action == KrylovAction::kTestSolution;
+  if (!is_test) std::shift_left(recent_norms_.begin(), recent_norms_.end(), 1);
+  if (is_guess || is_test) first_cycle_ = cycle;
   const int window_offset = (cycle - first_cycle_) % kStallWindowCycleCount;
   // In a stall the stored images lose their orthogonality, and the residual's part along them would remain.
   if (phase_ >= Phase::kGmres && window_offset == 1) products = products.first(kFirstProjection);
-  KrylovUpdate update = cycle == first_cycle_ ? plan_guess(problem.tolerance, products) : plan_direction(products);
+  KrylovUpdate update = is_guess  ? plan_guess(tolerance, products)
+                        : is_test ? plan_test(name, tolerance, products)
+                                  : plan_direction(products);
   const bool is_finite = std::isfinite(recent_norms_.back());
-  if (is_finite && recent_norms_.back() <= target_norm_) {
-    update.step.action = KrylovAction::kFinish;
-  } else if (!is_finite || cycle == problem.max_cycle_count) {
+  if (is_finite && recent_norms_.back() <= test_norm_) {
+    // The updated residual drifts from the true one where large directions cancel, as they do in a slow iteration.
+    const bool may_have_drifted = !is_guess && (options_.is_stiff || cycle > kStallWindowCycleCount);
+    const bool needs_test = !is_test && (may_have_drifted || options_.has_limiter);
+    update.step.action = needs_test ? KrylovAction::kTestSolution : KrylovAction::kFinish;
+  } else if (!is_finite || cycle - (test_count_ == 0 ? 0 : first_cycle_) >= max_cycle_count) {
     for (double& norm : recent_norms_) norm /= reference_norm_;
     throw Error(fmt::format(
         "'{}' has not converged after {} cycles: its relative residual was {:.3g} at the start and {:.3g} in the last "
@@ -86,7 +103,7 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, const EllipticPro
         "has a solution",
         name, cycle, initial_norm_ / reference_norm_,
         fmt::join(std::span(recent_norms_).last(std::clamp<std::size_t>(cycle, 1, recent_norms_.size())), ", "),
-        problem.tolerance));
+        tolerance));
   } else if (window_offset == 0) {
     if (cycle > first_cycle_ && recent_norms_.back() > kStallReduction * window_start_norm_) handle_stall(update.step);
     window_start_norm_ = recent_norms_.back();
@@ -109,10 +126,37 @@ KrylovUpdate KrylovControl::plan_guess(double tolerance, std::span<const double>
   // Inhomogeneous walls add terms of order 1 / cell_size^2 to the right-hand side, which would loosen the tolerance.
   const double right_side_norm = std::sqrt(products[kResidualSquared]);
   if (reference_norm_ == 0) reference_norm_ = right_side_norm;
-  target_norm_ = std::max(tolerance * reference_norm_, std::numeric_limits<double>::epsilon() * right_side_norm);
+  test_norm_ = target_norm_ =
+      std::max(tolerance * reference_norm_, std::numeric_limits<double>::epsilon() * right_side_norm);
   const bool is_better_than_zero = products[kGuessResidual] < products[kResidualSquared];
   recent_norms_.back() = initial_norm_ = is_better_than_zero ? std::sqrt(products[kGuessResidual]) : right_side_norm;
   return {{.length = is_better_than_zero ? 1.0 : 0.0, .action = KrylovAction::kCycleOnResidual}};
+}
+
+KrylovUpdate KrylovControl::plan_test(std::string_view name, double tolerance, std::span<const double> products) {
+  const double norm = recent_norms_.back() = std::sqrt(products[kGuessResidual]);
+  const double rounding_norm = std::numeric_limits<double>::epsilon() * std::sqrt(products[kDiagonalSquared]);
+  const double excess = std::sqrt(products[kExcessSquared]);
+  const double solution_norm = std::sqrt(products[kSolutionSquared]);
+  const bool is_limited = products[kLimitedLinkCount] > 0;
+  // The rounding of the solution can hide a smooth residual, which has a far larger error. A refinement removes that.
+  const bool needs_refinement = options_.is_stiff && test_count_ == 0;
+  // The equations with the terms of the previous test are conservative too, so they serve if they keep the bounds.
+  const bool keeps_bounds = excess <= tolerance * solution_norm;
+  const bool is_solved = is_limited ? keeps_bounds && test_norm_ == target_norm_ : norm <= target_norm_ + rounding_norm;
+  if (norm <= target_norm_ || (is_solved && !needs_refinement)) {
+    test_norm_ = norm;
+  } else if (++test_count_ == kMaxTestCount) {
+    if (options_.has_limiter) return {{.action = KrylovAction::kOmitInterpolation}};
+    throw Error(
+        fmt::format("'{}' has not converged: after {} restarts its true relative residual is {:.3g}, of which rounding "
+                    "explains {:.3g}, "
+                    "and the tolerance is {:g}. Raise the tolerance, or make the problem less singular",
+                    name, test_count_, norm / reference_norm_, rounding_norm / reference_norm_, tolerance));
+  } else {
+    test_norm_ = is_limited && !keeps_bounds ? std::max(target_norm_, kLimiterReduction * norm) : target_norm_;
+  }
+  return {{.length = 1, .action = KrylovAction::kCycleOnResidual}};
 }
 
 KrylovUpdate KrylovControl::plan_direction(std::span<const double> products) {

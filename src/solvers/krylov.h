@@ -16,8 +16,17 @@ inline constexpr std::size_t kMaxDirectionCount = 16;
 /// Several passes over vectors go strip by strip, so that all but the first hit the L1 cache.
 inline constexpr std::size_t kStripValueCount = 512;
 
-/// r.r, r.w, w.w, |r - w|^2 for the initial guess, and then w times each stored image.
+/// r.r, r.w, w.w, |r - w|^2 for a guess or a solution, and then w times each stored image.
 enum KrylovProduct : std::uint8_t { kResidualSquared, kResidualImage, kImageSquared, kGuessResidual, kFirstProjection };
+/// A test of the solution u has no stored images, and has these instead: |diagonal u|^2, |u|^2, the square of the part
+/// of u beyond its bounds, and a number that is positive if the limiter has changed an interpolation term.
+enum TestProduct : std::uint8_t {
+  kDiagonalSquared = kFirstProjection,
+  kSolutionSquared,
+  kExcessSquared,
+  kLimitedLinkCount,
+  kTestProductCount
+};
 
 /// What follows an update.
 enum class KrylovAction : std::uint32_t {  // NOLINT(performance-enum-size): KrylovStep must have no padding.
@@ -28,9 +37,17 @@ enum class KrylovAction : std::uint32_t {  // NOLINT(performance-enum-size): Kry
   kCycleOnResidual,
   /// The residual has hardly changed, so it would give nearly the same direction again.
   kCycleOnImage,
+  /// Computes the true residual, with the limited interpolation at faces between levels.
+  kTestSolution,
+  /// The limiter does not settle. The solve starts again with equations that keep the bounds without it.
+  kOmitInterpolation,
 };
 
 struct KrylovStep {
+  [[nodiscard]] bool starts_cycle() const {
+    return action == KrylovAction::kCycleOnResidual || action == KrylovAction::kCycleOnImage;
+  }
+
   double scale = 1;   ///< Normalizes the orthogonalized image.
   double length = 0;  ///< Of the step along the normalized direction.
   /// The number of stored pairs afterwards, of which this is the last. 0 for the initial guess.
@@ -53,20 +70,33 @@ struct KrylovUpdate {
 
 [[nodiscard]] double compute_inner_product(std::span<const double> left, std::span<const double> right);
 void add_multiple(double factor, std::span<const double> values, double* target);
+/// Adds the next array of `record` to `sums`, which is empty or has the same size.
+void accumulate_array(ArrayUnpacker& record, std::vector<double>& sums);
 
 /// The decisions of the iteration, which the root of the gather tree takes.
 class KrylovControl {
  public:
-  KrylovControl(double source_norm, int first_cycle, bool can_start_again)
+  struct Options {
+    bool can_start_again = false;
+    bool is_stiff = false;     ///< See ProblemProperties.
+    bool has_limiter = false;  ///< The true residual is not linear in the solution.
+    bool is_nearly_singular = false;
+  };
+
+  KrylovControl(double source_norm, const Options& options)
       : reference_norm_(source_norm),
-        first_cycle_(first_cycle),
-        phase_(can_start_again ? Phase::kBeforeRestart : Phase::kBeforeGmres) {}
+        options_(options),
+        phase_(options.can_start_again ? Phase::kBeforeRestart : Phase::kBeforeGmres) {}
 
-  /// In first_cycle the residual is the right-hand side, and the direction is the initial guess. The result refers to
-  /// `products`. Throws Error if the iteration has failed.
-  [[nodiscard]] KrylovUpdate plan_update(std::string_view name, const EllipticProblem& problem, int cycle,
-                                         std::span<const double> products);
+  /// `action` has given the `products`, to which the result refers. For a test, the residual is the right-hand side,
+  /// and the direction is the guess or the solution. Throws Error if the iteration fails, or needs more than
+  /// `max_cycle_count`.
+  [[nodiscard]] KrylovUpdate plan_update(std::string_view name, double tolerance, int max_cycle_count,
+                                         KrylovAction action, int cycle, std::span<const double> products);
 
+  [[nodiscard]] bool removes_residual_sums() const {
+    return uses_gmres() || options_.is_nearly_singular || test_count_ > 0;
+  }
   /// Whether the next cycle solves the gathered level with GMRES.
   [[nodiscard]] bool uses_gmres() const { return phase_ == Phase::kGmres; }
 
@@ -78,12 +108,16 @@ class KrylovControl {
 
   void handle_stall(KrylovStep& step);
   [[nodiscard]] KrylovUpdate plan_guess(double tolerance, std::span<const double> products);
+  [[nodiscard]] KrylovUpdate plan_test(std::string_view name, double tolerance, std::span<const double> products);
   [[nodiscard]] KrylovUpdate plan_direction(std::span<const double> products);
 
   double reference_norm_;
-  int first_cycle_;
+  Options options_;
   Phase phase_;
+  int first_cycle_ = 0;  ///< Of the guess, or of the last test.
+  int test_count_ = 0;
   double target_norm_ = 0;
+  double test_norm_ = 0;  ///< At which the updated residual ends the cycles.
   double window_start_norm_ = 0;
   double initial_norm_ = 0;
   std::array<double, 6> recent_norms_{};  ///< The latest is the last.

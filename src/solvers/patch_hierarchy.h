@@ -43,15 +43,15 @@ struct HierarchyLevel {
 
 class PatchHierarchy {
  public:
-  PatchHierarchy(AxisSet axes, ArrayUnpacker packed)
-      : axes_(axes), extents_(packed.read_array<Index>()), levels_(packed) {}
+  PatchHierarchy(const PatchGrid& grid, ArrayUnpacker packed)
+      : grid_(grid), extents_(packed.read_array<Index>()), levels_(packed) {}
 
   [[nodiscard]] int get_gathered_index() const { return static_cast<int>(extents_.size()) - 1; }
-  [[nodiscard]] PatchGrid get_grid(int index) const { return {extents_[index], axes_}; }
+  [[nodiscard]] PatchGrid get_grid(int index) const { return {extents_[index], grid_.axes, grid_.interpolates_traces}; }
   [[nodiscard]] HierarchyLevel get_level(int index) const;
 
  private:
-  AxisSet axes_;
+  PatchGrid grid_;
   std::span<const Index> extents_;
   ArrayUnpacker levels_;
 };

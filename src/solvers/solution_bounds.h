@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <limits>
+#include <span>
 
 namespace nudge::mesh {
 
@@ -31,6 +32,12 @@ struct SolutionBounds {
   [[nodiscard]] double get_lower() const { return has_zero_row_sum == 0 ? min : min >= 0 ? 0 : -kInfinity; }
   [[nodiscard]] double get_upper() const { return has_zero_row_sum == 0 ? max : max <= 0 ? 0 : kInfinity; }
   [[nodiscard]] bool has_finite_bound() const { return std::isfinite(get_lower()) || std::isfinite(get_upper()); }
+
+  /// Removes the errors of rounding, or of an iteration, that take `values` beyond the bounds.
+  void clamp_values(std::span<double> values) const {
+    if (!has_finite_bound()) return;
+    for (double& value : values) value = std::clamp(value, get_lower(), get_upper());
+  }
 
   double min = kInfinity;
   double max = -kInfinity;

@@ -184,6 +184,18 @@ void Stencil::apply_operator(const ConstArray& values, const MutableArray& image
   visit_rows(values, [&](const auto& row, const Index& start) { apply_row(row, &values[start], &image[start]); });
 }
 
+double Stencil::sum_diagonal_squares(const ConstArray& values) const {
+  double sum = 0;
+  visit_rows(values, [&](const auto& row, const Index& start) {
+    for (int i = 0; i < grid_.extents[0]; ++i) {
+      const double inverse = row.get_inverse_diagonals()[i];
+      const double term = inverse == 0 ? 0 : (&values[start])[i] / inverse;
+      sum += term * term;
+    }
+  });
+  return sum;
+}
+
 void Stencil::prolong_values(const ConstArray& values, const MutableArray& fine) const {
   const Index shifts = get_coarsening_shifts(fine.extents, grid_.extents);
   const int first_cross_axis = get_cross_axes(grid_)[0];

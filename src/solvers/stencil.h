@@ -16,6 +16,8 @@ class Stencil {
   void smooth_values(const ConstArray& sources, const MutableArray& values, int sweep_count) const;
   /// `values` has ghost cells.
   void apply_operator(const ConstArray& values, const MutableArray& image) const;
+  /// The sum of the squares of `values` times their diagonals.
+  [[nodiscard]] double sum_diagonal_squares(const ConstArray& values) const;
   /// Interpolates `values` of this coarse level, with ghost cells, so that the flux through each face is continuous.
   void prolong_values(const ConstArray& values, const MutableArray& fine) const;
 

@@ -1,0 +1,185 @@
+#include "solvers/problem_properties.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "solvers/krylov.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// The sums are these, then each plane's masses and wall conductances, then each plane's source, then each plane's
+/// weighted volume times the plane count.
+enum SurveySum : std::uint8_t { kLevelFaceCount, kSplitPlaneCount, kFirstPlaneSum };
+
+/// A plane is nearly singular if its row sums add up to less than this share of the median conductance.
+constexpr double kNearlySingularShare = 0.1;
+/// A problem is stiff if its conductances differ by more than this factor, and the row sums do not exceed the largest.
+constexpr double kMaxContrast = 1e4;
+
+}  // namespace
+
+std::optional<int> find_normal_axis(const PatchGrid& grid) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.axes[axis]) return axis;
+  }
+  return std::nullopt;
+}
+
+std::vector<double> sum_planes(const PatchGrid& grid, const ConstArray& values) {
+  const std::optional<int> normal = find_normal_axis(grid);
+  const std::size_t row_size = grid.extents[0];
+  const bool has_rows_in_planes = normal > 0;
+  std::vector<double> sums(has_rows_in_planes ? grid.extents[*normal] : 1);
+  std::vector<double> row_sums(sums.size() * row_size);
+  for_each_row(grid.extents, [&](const Index& row) {
+    add_multiple(1, {&values[row], row_size}, &row_sums[has_rows_in_planes ? row[*normal] * row_size : 0]);
+  });
+  if (normal == 0) return row_sums;
+  std::span<const double> remaining = row_sums;
+  for (double& sum : sums) {
+    const std::span<const double> row = take_prefix(remaining, row_size);
+    sum = std::accumulate(row.begin(), row.end(), 0.0);
+  }
+  return sums;
+}
+
+void subtract_from_planes(const PatchGrid& grid, std::span<const double> plane_values, double factor,
+                          const MutableArray& values) {
+  if (plane_values.empty()) return;
+  const std::optional<int> normal = find_normal_axis(grid);
+  for_each_row(grid.extents, [&](const Index& row) {
+    if (normal == 0) return add_multiple(-factor, plane_values, &values[row]);
+    const double shift = factor * plane_values[normal ? row[*normal] : 0];
+    for (double& value : std::span(&values[row], grid.extents[0])) value -= shift;
+  });
+}
+
+int find_scale_index(std::span<const double> values) {
+  double magnitude = 0;
+  for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
+  return magnitude == 0 ? -kMaxScaleIndex : std::clamp(std::ilogb(magnitude) / 64, -kMaxScaleIndex, kMaxScaleIndex);
+}
+
+void scale_values(int scale_index, std::span<double> values) {
+  if (scale_index == 0) return;
+  const double factor = std::ldexp(1.0, 64 * scale_index);
+  for (double& value : values) value *= factor;
+}
+
+ScaledSquare ScaledSquare::sum_squares(std::span<const double> values, double cell_volume) {
+  const int scale_index = find_scale_index(values);
+  std::vector<double> scaled_values;
+  if (scale_index != 0) {
+    append_values(scaled_values, values);
+    scale_values(-scale_index, scaled_values);
+    values = scaled_values;
+  }
+  return {compute_inner_product(values, values) / cell_volume, scale_index};
+}
+
+void ScaledSquare::add_square(const ScaledSquare& other) {
+  const std::int64_t max_index = std::max(scale_index, other.scale_index);
+  square = std::ldexp(square, static_cast<int>(128 * (scale_index - max_index))) +
+           std::ldexp(other.square, static_cast<int>(128 * (other.scale_index - max_index)));
+  scale_index = max_index;
+}
+
+std::vector<Point> sample_strengths(const Conductances& conductances) {
+  const Index& extents = conductances.grid.extents;
+  std::vector<Point> samples;
+  Box{{}, {2, 2, 2}}.for_each_index([&](const Index& octant) {
+    Box cells;
+    for (int axis = 0; axis < 3; ++axis) {
+      cells.lower[axis] = octant[axis] * extents[axis] / 2;
+      cells.upper[axis] = (octant[axis] + 1) * extents[axis] / 2;
+    }
+    if (cells.is_empty()) return;
+    Point& sample = samples.emplace_back();
+    conductances.grid.for_each_axis([&](int axis) {
+      const Box faces{cells.lower, shift_index(cells.upper, axis, 1)};
+      get_layer(faces, 0, faces.lower[0]).for_each_index([&](const Index& start) {
+        const double* row = &conductances.faces[axis][start];
+        sample[axis] += std::reduce(row, row + faces.get_extent(0));
+      });
+      sample[axis] /= static_cast<double>(faces.count_indices());
+    });
+  });
+  return samples;
+}
+
+std::vector<double> survey_patch(const PatchStage& stage, const PatchGrid& grid, std::span<const double> row_sums,
+                                 std::span<const double> sources, std::span<const double> volume_weights) {
+  std::vector<double> sums(kFirstPlaneSum);
+  for (const Link& link : stage.get_links()) {
+    if (link.is_finer() && is_face_along(link, grid.axes)) ++sums[kLevelFaceCount];
+  }
+  const AxisSet split_axes = get_refined_axes(stage.program.topology) & ~grid.axes;
+  sums[kSplitPlaneCount] = stage.get_location().level > 0 && split_axes.any() ? 1 : 0;
+  const auto sum_dense = [&](std::span<const double> values) {
+    return sum_planes(grid, view_dense(values.data(), grid.extents));
+  };
+  append_values(sums, sum_dense(row_sums));
+  const std::size_t plane_count = sums.size() - kFirstPlaneSum;
+  append_values(sums, sum_dense(sources));
+  const double cell_volume = stage.get_geometry().get_cell_volume();
+  if (volume_weights.empty()) {
+    sums.insert(sums.end(), plane_count, cell_volume * static_cast<double>(grid.count_cells()));
+  } else {
+    for (const double sum : sum_dense(volume_weights))
+      sums.push_back(cell_volume * sum * static_cast<double>(plane_count));
+  }
+  return sums;
+}
+
+SolutionBounds find_solution_bounds(std::span<const double> row_sums, std::span<const double> sources) {
+  SolutionBounds bounds;
+  for (std::size_t cell = 0; cell < sources.size(); ++cell) {
+    bounds.add_equation(row_sums[cell], sources[cell]);
+    if (bounds.has_zero_row_sum != 0 && bounds.min < 0 && bounds.max > 0) break;
+  }
+  return bounds;
+}
+
+ProblemProperties::ProblemProperties(std::string_view name, std::span<const double> sums,
+                                     std::span<const Point> strengths)
+    : has_level_faces(sums[kLevelFaceCount] > 0) {
+  const std::size_t plane_count = (sums.size() - kFirstPlaneSum) / 3;
+  std::span<const double> plane_sums = sums.subspan(kFirstPlaneSum);
+  const std::span<const double> row_sums = take_prefix(plane_sums, plane_count);
+  const std::span<const double> sources = take_prefix(plane_sums, plane_count);
+  const std::span<const double> volumes = plane_sums;
+
+  std::vector<double> conductances;
+  for (const Point& sample : strengths) conductances.push_back(std::ranges::max(sample));
+  const auto median = conductances.begin() + static_cast<std::ptrdiff_t>(conductances.size() / 2);
+  std::ranges::nth_element(conductances, median);
+  const auto [min_conductance, max_conductance] = std::ranges::minmax(conductances);
+  is_stiff = max_conductance > kMaxContrast * min_conductance;
+
+  // The interpolation between split planes couples their constants.
+  const bool has_split_planes = sums[kSplitPlaneCount] > 0;
+  for (const double row_sum : row_sums) {
+    const bool is_small = row_sum < kNearlySingularShare * *median;
+    is_stiff = is_stiff || (is_small && row_sum > 0);
+    plane_kinds.push_back(row_sum == 0                    ? PlaneKind::kSingular
+                          : is_small && !has_split_planes ? PlaneKind::kNearlySingular
+                                                          : PlaneKind::kRegular);
+  }
+  if (has_split_planes && has_plane(PlaneKind::kSingular)) {
+    throw Error(fmt::format(
+        "'{}' has singular planes on a mesh that is refined along their normal, so planes of different levels have no "
+        "common constant; give it a positive a or a Dirichlet wall",
+        name));
+  }
+  if (!has_plane(PlaneKind::kSingular) && !has_plane(PlaneKind::kNearlySingular)) plane_kinds.clear();
+  for (std::size_t plane = 0; plane < plane_kinds.size(); ++plane) {
+    mean_weights.push_back(plane_kinds[plane] == PlaneKind::kRegular ? 0
+                           : plane_kinds[plane] == PlaneKind::kSingular
+                               ? static_cast<double>(plane_count) / volumes[plane]
+                               : 1 / row_sums[plane]);
+    source_means.push_back(mean_weights.back() * sources[plane]);
+  }
+}
+
+}  // namespace nudge::mesh
