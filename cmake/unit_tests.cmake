@@ -52,6 +52,9 @@ target_link_libraries(chain_application PRIVATE nudge)
 add_executable(spawning_application tests/spawning_application.cpp)
 target_link_libraries(spawning_application PRIVATE nudge)
 
+add_executable(extended_application tests/extended_application.cpp)
+target_link_libraries(extended_application PRIVATE nudge)
+
 add_executable(verbose_application tests/verbose_application.cpp)
 target_link_libraries(verbose_application PRIVATE nudge)
 

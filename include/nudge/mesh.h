@@ -5,12 +5,14 @@
 #pragma once
 
 #include <array>
+#include <concepts>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <type_traits>
 #include <variant>
 #include <vector>
 
@@ -42,7 +44,8 @@ using RefinementCriterion = std::function<Refinement(const Region&)>;
 /// Returns the bytes that `step` rewrites in a payload of `size_bytes` > 0. May be empty.
 using PayloadWindow = std::function<ByteRange(Step step, std::uint64_t size_bytes)>;
 
-/// Sets `flux` at the faces that Region::for_each_face visits for `axis`.
+/// Sets `flux` at the faces that Region::for_each_face visits for `axis`. It may skip the faces on walls, or a whole
+/// component, whose flux is then 0.
 using FluxFunction = std::function<void(Region&, int axis, const OutputView& flux)>;
 /// The length of a whole step. A reduction is awaited; those that a function reads need awaits.
 using TimestepSource = std::variant<double, Scalar, Reduction, std::function<double(const GlobalState&)>>;
@@ -60,6 +63,8 @@ class KernelBuilder {
   KernelBuilder& reads(Field field);
   /// Without ghost cells, which saves the exchange.
   KernelBuilder& reads_local(Field field);
+  /// The kernel sets every value of its region: its first execution and its audits fail if it skips one. A temporary
+  /// field that neither this kernel reads nor an earlier one writes may be sparse, and is zero elsewhere.
   KernelBuilder& writes(Field field);
   KernelBuilder& awaits(Reduction reduction);
   KernelBuilder& contributes(Reduction reduction);
@@ -95,9 +100,16 @@ class SimulationBase : public Application {
   using Condition = std::function<bool(Control&)>;
 
   SimulationBase(int dimension_count, const MeshOptions& options);
+  /// A copy that has lost the type of a subclass throws Error at first use.
+  SimulationBase(const SimulationBase& other);
+  SimulationBase& operator=(const SimulationBase& other);
+  ~SimulationBase() override = default;
 
   Field add_field(std::string name, FieldOptions options = {});
   Reduction add_reduction(std::string name, ReductionOperator op, ReductionOptions options = {});
+  /// For --from: the lag and cell_size_exponent that `reduction` had in the source. Only used where the source does not
+  /// record them, which earlier versions of the library did not.
+  void set_source_options(Reduction reduction, const ReductionOptions& options);
   /// A global variable that control functions set and that persists across steps, such as "time".
   Scalar add_scalar(std::string name, double initial_value = 0);
   /// Records a value that affects the output, so that a node or a resumed run with another value is refused.
@@ -118,6 +130,8 @@ class SimulationBase : public Application {
   KernelBuilder add_kernel(std::string name, KernelFunction kernel);
   /// Advances `state` by -dt div flux, and conserves its integral across levels. compute_flux(region, axis, flux) is a
   /// FluxFunction, and may read `state` with ghost cells. With `auto axis`, the axis is a compile-time constant.
+  /// The input and output of `stage` inherit the wall, boundary kernels, is_admissible, prolongation
+  /// and connection transforms of `state`, unless they have their own. They need its volume_weight.
   template <typename Function>
   KernelBuilder add_flux_update(const std::string& name, Field state, const TimestepSource& dt, Function compute_flux,
                                 const RungeKuttaOptions& stage = {}) {
@@ -132,7 +146,7 @@ class SimulationBase : public Application {
   ControlBuilder add_control(std::function<void(Control&)> function);
   ControlBuilder add_while(Condition should_continue, const Body& body);
   ControlBuilder add_do_while(const Body& body, Condition should_continue);
-  /// Runs `body`. While `should_reject` then holds, restores the persistent fields (not the scalars) and runs it again.
+  /// Runs `body`. While `should_reject` then holds, restores the fields (not the scalars) and runs it again.
   ControlBuilder add_retry(const Body& body, Condition should_reject);
   /// A patch of level l runs `body` 2^l times. The body holds kernels that contribute to no reduction, of which only
   /// the first may read ghost cells, then any flux corrections. Coarse ghost values are interpolated in time.
@@ -169,6 +183,7 @@ class SimulationBase : public Application {
                                     const RungeKuttaOptions& stage);
 
   std::shared_ptr<Program> program_;
+  bool is_copy_of_subclass_ = false;
 };
 
 template <int DimensionCount>
@@ -179,6 +194,13 @@ class Simulation : public SimulationBase {
   explicit Simulation(const MeshOptions& options) : SimulationBase(DimensionCount, options) {}
 };
 
+namespace detail {
+
+using SimulationFactory = std::function<std::shared_ptr<SimulationBase>(Parameters&)>;
+int run_simulation_main(int argc, char** argv, const SimulationFactory& create_simulation);
+
+}  // namespace detail
+
 }  // namespace nudge::mesh
 
 namespace nudge {
@@ -186,7 +208,15 @@ namespace nudge {
 /// As run_main of nudge/main.h, for a simulation that has no input file.
 int run_main(int argc, char** argv, const mesh::SimulationBase& simulation);
 /// As run_main of nudge/main.h. Keys of the input file that `create_simulation` does not read are refused, and the
-/// values that it reads become part of the configuration.
-int run_main(int argc, char** argv, const std::function<mesh::SimulationBase(Parameters&)>& create_simulation);
+/// values that it reads become part of the configuration. It returns a Simulation, or a subclass of one.
+template <std::invocable<Parameters&> Factory,
+          typename Result = std::remove_cvref_t<std::invoke_result_t<Factory&, Parameters&>>>
+requires std::derived_from<Result, mesh::SimulationBase>
+int run_main(int argc, char** argv, Factory create_simulation) {
+  return mesh::detail::run_simulation_main(argc, argv, [&](Parameters& input) {
+    // Unlike make_shared, this constructs the result in place, so its kernels may refer to it.
+    return std::shared_ptr<mesh::SimulationBase>(new Result(create_simulation(input)));
+  });
+}
 
 }  // namespace nudge

@@ -1,6 +1,7 @@
 // What the kernels, initializer, refinement criterion and control functions of a mesh simulation can access.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <numeric>
@@ -76,7 +77,7 @@ class Region : public GlobalState {
 
   /// The values from before this kernel. Valid up to halo_width cells around the boxes if declared with reads.
   [[nodiscard]] virtual InputView read(Field field) const = 0;
-  /// The new values, initially zero and separate from those of read. Write only inside the boxes.
+  /// The new values, initially zero and separate from those of read. Write every value inside the boxes, and no other.
   [[nodiscard]] virtual OutputView write(Field field) = 0;
   /// As read and write, for a kernel without interior tasks: the whole patch as one contiguous Fortran array
   /// u(1-g:n+g, 1-g:n+g[, 1-g:n+g], component_count). g is the halo_width of an input with ghost cells, and else 0.
@@ -95,6 +96,7 @@ class Region : public GlobalState {
   /// Calls function(Index) for each cell of the region.
   template <typename Function>
   [[gnu::flatten]] void for_each_cell(Function&& function) const {
+    has_run_loop_[detail::kCellLoop] = true;
     for (const Box box : get_boxes()) {
       if (detail::kCanSpeculate && is_speculative_) {
         detail::run_loop<true>(box, detail::kCellLoop, function);
@@ -107,11 +109,13 @@ class Region : public GlobalState {
   template <typename Function>
   [[gnu::flatten]] void for_each_face(int axis, Function&& function) const {
     const int patch_cells = get_geometry().patch_shape.at(axis);
+    has_run_loop_[axis] = true;
     for (Box box : get_boxes()) {
-      if (box.upper[axis] == patch_cells || computes_fluxes_) ++box.upper[axis];
-      if (!detail::kCanSpeculate || !is_speculative_) {
+      if (box.upper[axis] == patch_cells || computes_fluxes()) ++box.upper[axis];
+      // The unordered loop would discard the valid accesses to a flux along another axis.
+      if (!detail::kCanSpeculate || !is_speculative_ || (computes_fluxes() && axis != flux_axis_)) {
         detail::run_loop<false>(box, axis, function);
-      } else if (computes_fluxes_) {
+      } else if (computes_fluxes()) {
         detail::run_unordered_loop(box, axis, function);
       } else {
         detail::run_speculative_face_loop(box, axis, get_geometry().patch_shape, function);
@@ -136,14 +140,17 @@ class Region : public GlobalState {
 
  protected:
   ~Region() = default;
-  /// Makes for_each_face visit the upper faces of every box, in any order.
-  void set_computes_fluxes() { computes_fluxes_ = true; }
-  [[nodiscard]] bool computes_fluxes() const { return computes_fluxes_; }
+  /// Makes for_each_face visit the upper faces of every box, and the faces along `axis` in any order.
+  void set_flux_axis(int axis) { flux_axis_ = axis; }
+  [[nodiscard]] bool computes_fluxes() const { return flux_axis_ >= 0; }
+  /// `kind` is the axis of a face loop, or kCellLoop.
+  [[nodiscard]] bool has_run_loop(int kind) const { return has_run_loop_[kind]; }
   /// See mesh_index_limits.h.
   void set_speculative(bool is_speculative) { is_speculative_ = is_speculative; }
 
  private:
-  bool computes_fluxes_ = false;
+  int flux_axis_ = -1;
+  mutable std::array<bool, detail::kCellLoop + 1> has_run_loop_{};
   bool is_speculative_ = false;
 };
 

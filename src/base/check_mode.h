@@ -1,4 +1,4 @@
-// Sets the result of is_check_mode.
+// Sets the results of is_check_mode and is_audit.
 #pragma once
 
 namespace nudge {
@@ -10,6 +10,18 @@ class CheckModeScope {
   CheckModeScope(const CheckModeScope&) = delete;
   CheckModeScope& operator=(const CheckModeScope&) = delete;
   ~CheckModeScope();
+
+ private:
+  bool was_enabled_;
+};
+
+/// While it exists, is_audit returns `is_enabled` on this thread.
+class AuditScope {
+ public:
+  explicit AuditScope(bool is_enabled);
+  AuditScope(const AuditScope&) = delete;
+  AuditScope& operator=(const AuditScope&) = delete;
+  ~AuditScope();
 
  private:
   bool was_enabled_;

@@ -6,6 +6,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/check_mode.h"
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
 #include "graph/finishing_stage.h"
@@ -195,6 +196,7 @@ void PatchExecution::run_task(const Application& application, TaskIndex task, Ta
     const CallScope call_scope(call);
     RunningTask context(*this, task, outputs, poison);
     const InputGuard guard = context.guard_inputs();
+    const AuditScope audit_scope(poison.has_value());
     const ApplicationScope scope;
     application.run_task(context);
     guard.verify_inputs(application);

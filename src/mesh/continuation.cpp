@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bitset>
 
 #include "mesh/region.h"
 #include "mesh/state_checks.h"
@@ -33,6 +34,14 @@ void check_same_mesh(const Configuration& former, const Configuration& current) 
   }
 }
 
+/// Early versions stored gather trees without naming their blocks: a regrid count, a tree count, and patch ids.
+bool has_form_of_gather_tree(ConstBytes bytes) {
+  constexpr std::uint64_t kMaxTreeCount = 64;
+  const auto words = view_as<std::uint64_t>(bytes);
+  return words.size() >= 3 && words.size_bytes() == bytes.size() && words[0] >> 32U == 0 && words[1] >= 1 &&
+         words[1] <= kMaxTreeCount;
+}
+
 class PatchConverter {
  public:
   PatchConverter(std::shared_ptr<const Program> program, const Configuration& former, const Configuration& current)
@@ -59,6 +68,7 @@ class PatchConverter {
   }
 
   void operator()(PatchEditor& former, PatchEditor& patch) const {
+    check_blocks_are_known(former);
     const Descriptor stored(former.get_descriptor());
     PatchStage stage(*program_, patch.get_id(), stored.header.location);
     stage.descriptor.set_links(convert_links(stored));
@@ -89,6 +99,25 @@ class PatchConverter {
   }
 
  private:
+  /// A block of a subclass or a wrapper has no place in the converted patch.
+  void check_blocks_are_known(const PatchEditor& former) const {
+    std::bitset<kMaxBlockCount> is_known;
+    is_known.set(kPayloadBlock);
+    for (const auto& [name, index] : former_fields_)
+      is_known.set(get_current_block({static_cast<std::uint32_t>(index)}));
+    for (const auto& [name, block] : former_cache_blocks_) is_known.set(block);
+    const bool can_have_unnamed_trees = former_cache_blocks_.empty() && program_->topology.get_options().max_level > 0;
+    for (BlockId block = 0; block < kMaxBlockCount; ++block) {
+      if (is_known[block]) continue;
+      const ConstBytes bytes = former.read_block(block);
+      if (bytes.empty() || (can_have_unnamed_trees && has_form_of_gather_tree(bytes))) continue;
+      throw Error(fmt::format(
+          "block {} of the source has {} bytes that belong to no field of the mesh library, so --from would drop them; "
+          "override plan_continuation, and move or empty the block before calling the library's convert_patch",
+          block, bytes.size()));
+    }
+  }
+
   /// The configuration omits the fields of Lifetime::kStep, so only the links show whether the source linked corners.
   [[nodiscard]] std::vector<Link> convert_links(const Descriptor& stored) const {
     const Topology& topology = program_->topology;
@@ -127,7 +156,8 @@ Continuation SimulationBase::plan_continuation(const Configuration& former_confi
                                    indices = find_stored_indices(former_configuration, "amr.reduction."),
                                    scalar_indices = find_stored_indices(former_configuration, "amr.scalar.")](
                                       const Continuation::Reductions& former) {
-    Continuation::Reductions reductions;
+    // The rounds that the library does not use belong to a subclass, and pass on unchanged.
+    Continuation::Reductions reductions(former.lower_bound(kMaxReductionCount), former.lower_bound(kScalarRound));
     for (std::size_t index = 0; index < program->reductions.size(); ++index) {
       const ReductionSpec& spec = program->reductions[index];
       const auto result = indices.contains(spec.name) ? former.find(indices.at(spec.name)) : former.end();

@@ -1,11 +1,10 @@
-// Control functions, loops and retries.
+#include "mesh/control_flow.h"
+
+#include "mesh/field_liveness.h"
 #include "mesh/halo_prefetch.h"
 
 namespace nudge::mesh {
 namespace {
-
-/// Turns a loop that runs no kernel and never ends into an error.
-constexpr std::uint32_t kMaxBranchCount = 1 << 24;
 
 class BranchControl final : public StageGlobals<Control, StageOutcome> {
  public:
@@ -55,24 +54,26 @@ class BranchOperation final : public Operation {
   bool is_jump_likely_;
 };
 
-/// Saves the persistent fields before the first attempt of a retry, or restores them before a later one.
+/// Saves the fields before the first attempt of a retry, or restores them before a later one.
 class RetryBackupOperation final : public Operation {
  public:
   explicit RetryBackupOperation(bool restores) : Operation("retry"), restores_(restores) {}
 
   void compile(Program& program) override {
-    for (const Field field : program.persistent_fields) {
-      backups_.push_back(program.reserve_block(fmt::format("backup of field '{}'", program.fields[field.index].name)));
-    }
+    for (const Field field : program.persistent_fields) add_backup(program, field);
+  }
+
+  void add_backup(Program& program, Field field) {
+    backups_.emplace_back(field,
+                          program.reserve_block(fmt::format("backup of field '{}'", program.fields[field.index].name)));
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
-    for (std::size_t slot = 0; slot < backups_.size(); ++slot) {
-      const BlockId current = get_current_block(stage.program.persistent_fields[slot]);
+    for (const auto& [field, backup] : backups_) {
       if (restores_) {
-        copy_block(outcome.get_patch(), backups_[slot], current, Lifetime::kPersistent);
+        copy_block(outcome.get_patch(), backup, get_current_block(field), stage.program.fields[field.index].lifetime);
       } else {
-        copy_block(outcome.get_patch(), current, backups_[slot], Lifetime::kStep);
+        copy_block(outcome.get_patch(), get_current_block(field), backup, Lifetime::kStep);
       }
     }
     back_up_open_contributions(stage.program, outcome.get_patch(), restores_);
@@ -85,7 +86,7 @@ class RetryBackupOperation final : public Operation {
 
  private:
   bool restores_;
-  std::vector<BlockId> backups_;
+  std::vector<std::pair<Field, BlockId>> backups_;
 };
 
 void check_outside_subcycle(const Program& program, std::string_view function) {
@@ -115,6 +116,27 @@ void add_loop_body(Program& program, const SimulationBase::Body& body) {
 }
 
 }  // namespace
+
+void compile_temporary_backups(Program& program) {
+  RetryBackupOperation* save = nullptr;
+  std::vector<Field> changed_fields;
+  for (const auto& operation : program.operations) {
+    for (const Field field : operation->accesses.written_fields) add_handle(changed_fields, field);
+    auto* backup = dynamic_cast<RetryBackupOperation*>(operation.get());
+    if (backup == nullptr) continue;
+    if (save == nullptr) {
+      save = backup;
+      changed_fields.clear();
+      continue;
+    }
+    for (const Field field : changed_fields) {
+      if (program.fields[field.index].lifetime != Lifetime::kStep || !is_live_after(program, *save, field)) continue;
+      save->add_backup(program, field);
+      backup->add_backup(program, field);
+    }
+    save = nullptr;
+  }
+}
 
 ControlBuilder& ControlBuilder::awaits(Reduction reduction) {
   add_handle(operation_->accesses.awaited_reductions, reduction);

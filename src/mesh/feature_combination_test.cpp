@@ -145,7 +145,7 @@ TEST(FeatureCombination, ASubstepChangesThePayloadOnceAfterAFluxCorrection) {
   });
   simulation.set_refinement_criterion(create_half_space_criterion(0, 0.49));
   const auto count_substep = [=](Region& region) {
-    if (region.get_geometry().level > 0) return;
+    if (region.get_geometry().level > 0) return clear_output(region, field);
     std::fill_n(region.write_array(field), 16, ++view_as<double>(region.write_payload({0, sizeof(double)}))[0]);
   };
   simulation.add_subcycle([&] {

@@ -3,9 +3,7 @@
 #include "mesh/kernel_operation.h"
 
 namespace nudge::mesh {
-namespace {
 
-/// True if an operation that can follow `source` may use the values that `field` has after it.
 bool is_live_after(const Program& program, const Operation& source, Field field) {
   // The agreement on a regrid runs beside a kernel, and not at its own index.
   if (contains_handle(program.operations[program.agreement_operation]->accesses.read_fields, field)) return true;
@@ -31,8 +29,6 @@ bool is_live_after(const Program& program, const Operation& source, Field field)
   }
   return false;
 }
-
-}  // namespace
 
 void compile_field_liveness(Program& program) {
   for (const auto& operation : program.operations) {

@@ -5,6 +5,8 @@
 
 namespace nudge::mesh {
 
+/// True if an operation that can follow `source` may use the values that `field` has after it.
+[[nodiscard]] bool is_live_after(const Program& program, const Operation& source, Field field);
 /// Sets the dead_fields of each operation.
 void compile_field_liveness(Program& program);
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "mesh/testing/profiles.h"
 #include "reference/reference.h"
 
 namespace nudge::mesh {
@@ -15,7 +16,7 @@ class LivenessProbe final : public Simulation<2> {
   }
 
   void add_writer() {
-    add_kernel("write", [](Region&) {}).writes(temporary_);
+    add_kernel("write", [this](Region& region) { clear_output(region, temporary_); }).writes(temporary_);
   }
   void add_reader() {
     add_kernel("read", [this](Region& region) { static_cast<void>(region.read(temporary_)); }).reads(temporary_);

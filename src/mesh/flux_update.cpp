@@ -24,6 +24,8 @@ Index compute_tile_shape(const FieldSpec& field) {
   return shape;
 }
 
+Box get_tile_faces(const Box& tile, int axis) { return {tile.lower, shift_index(tile.upper, axis, 1)}; }
+
 /// Valid until this thread's next call.
 std::span<const Box> list_tiles(std::span<const Box> boxes, const Index& shape) {
   thread_local std::vector<Box> tiles;
@@ -104,12 +106,9 @@ class FluxUpdate final : public KernelOperation {
     const FieldSpec& state_spec = program.fields[state.index];
     for (const Field field : {state_, input_, output_}) {
       const FieldSpec& spec = program.fields.at(field.index);
-      if (spec.face_axis || spec.component_count != state_spec.component_count ||
-          !spec.volume_weight != !state_spec.volume_weight) {
-        throw Error(
-            fmt::format("flux update '{}' needs '{}' to be a cell field with the component_count and "
-                        "volume_weight of '{}'",
-                        name, spec.name, state_spec.name));
+      if (spec.face_axis || spec.component_count != state_spec.component_count) {
+        throw Error(fmt::format("flux update '{}' needs '{}' to be a cell field with the component_count of '{}'", name,
+                                spec.name, state_spec.name));
       }
     }
     KernelBuilder builder(*this);
@@ -164,7 +163,6 @@ class FluxUpdate final : public KernelOperation {
     const BoundaryFluxLayout layout = get_boundary_layout(stage);
     for (const Box& tile : list_tiles(region.get_boxes(), tile_shape_)) {
       prefetch_in_loops(divergence, tile);
-      region.select_box(tile);
       const FluxViews fluxes = compute_fluxes(region, tile);
       divergence.apply_fluxes(tile, fluxes);
       if (is_boundary_task) save_boundary_fluxes(task, layout, tile, fluxes, weight_ * divergence.dt);
@@ -172,30 +170,51 @@ class FluxUpdate final : public KernelOperation {
   }
 
   /// The views are valid until this thread's next call.
-  [[nodiscard]] FluxViews compute_fluxes(Region& region, const Box& tile) const {
+  [[nodiscard]] FluxViews compute_fluxes(TaskRegion& region, const Box& tile) const {
     thread_local std::array<std::vector<double>, 3> buffers;
     FluxViews views;
     for (int axis = 0; axis < std::ssize(fluxes_); ++axis) {
-      const Box faces{tile.lower, shift_index(tile.upper, axis, 1)};
-      const std::size_t value_count = fluxes_[axis].count_values(faces);
+      const std::size_t value_count = fluxes_[axis].count_values(get_tile_faces(tile, axis));
       buffers[axis].resize(std::max(buffers[axis].size(), value_count + kCacheLineValueCount));
       double* values = align_down(buffers[axis].data() + kCacheLineValueCount);
       std::memset(values, 0, value_count * sizeof(double));
-      OutputView view = make_view(values, faces, fluxes_[axis].component_count);
-      views[axis] = make_input_view(view);
-      const AccessRule rule{
-          .field = &fluxes_[axis], .interior_box = faces, .is_output = true, .is_interior_task = true};
-      view.limits = rule.get_limits();
-      compute_flux_(region, axis, view);
+      views[axis] = call_flux_function(region, tile, axis, values);
     }
     return views;
+  }
+
+  /// Returns the view of `values`, which hold the faces of `tile` along `axis`.
+  InputView call_flux_function(TaskRegion& region, const Box& tile, int axis, double* values) const {
+    const Box faces = get_tile_faces(tile, axis);
+    OutputView view = make_view(values, faces, fluxes_[axis].component_count);
+    const InputView result = make_input_view(view);
+    const AccessRule rule{.field = &fluxes_[axis], .interior_box = faces, .is_output = true, .is_interior_task = true};
+    view.limits = rule.get_limits();
+    region.select_flux_box(tile, axis);
+    compute_flux_(region, axis, view);
+    return result;
+  }
+
+  void check_outputs(const PatchStage& stage, TaskContext& /*task*/, const RegionShape& shape,
+                     std::span<const MutableBytes> outputs, std::bitset<3> face_loop_axes,
+                     const RegionReplay& replay_region) const override {
+    replay_region(outputs, [&](TaskRegion& region) {
+      for (const Box& tile : list_tiles(shape.boxes, tile_shape_)) {
+        for (int axis = 0; axis < std::ssize(fluxes_); ++axis) {
+          check_written_fluxes(stage, fluxes_[axis], get_tile_faces(tile, axis), face_loop_axes[axis],
+                               [&](std::span<const MutableBytes> flux) {
+                                 call_flux_function(region, tile, axis, view_as<double>(flux[0]).data());
+                               });
+        }
+      }
+    });
   }
 
   void save_boundary_fluxes(TaskContext& task, const BoundaryFluxLayout& layout, const Box& tile,
                             const FluxViews& fluxes, double factor) const {
     for (int face = 0; face < 2 * std::ssize(fluxes_); ++face) {
       const int axis = face / 2;
-      const Box faces = intersect_boxes(layout.get_face_box(face), {tile.lower, shift_index(tile.upper, axis, 1)});
+      const Box faces = intersect_boxes(layout.get_face_box(face), get_tile_faces(tile, axis));
       if (faces.is_empty()) continue;
       const OutputView saved = layout.view_face(task.write_block(boundary_fluxes_), face);
       for (int component = 0; component < fluxes_[axis].component_count; ++component) {
@@ -239,6 +258,7 @@ KernelBuilder SimulationBase::add_flux_operations(std::string name, Field state,
                                                   FluxFunction compute_flux, const RungeKuttaOptions& stage) {
   auto& update = program_->add_operation<FluxUpdate>(*program_, std::move(name), state, std::move(dt),
                                                      std::move(compute_flux), stage);
+  for (const auto& field : {stage.input, stage.output}) program_->stage_fields.add_stage(field.value_or(state), state);
   if (program_->topology.get_options().max_level > 0 || program_->topology.has_transforms()) {
     append_flux_correction(*program_, std::make_unique<FluxUpdateCorrection>(*program_, update));
   }

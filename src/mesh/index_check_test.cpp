@@ -1,11 +1,10 @@
 // The diagnosis of indices that a kernel must not access.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <limits>
 #include <utility>
 
-#include "mesh/testing/snapshot.h"
+#include "mesh/testing/profiles.h"
 #include "nudge/mesh.h"
 
 namespace nudge::mesh {
@@ -32,6 +31,7 @@ std::string run_scenario(const Scenario& scenario, const CellFunction& function)
       simulation.add_field("density", {.halo_width = 1, .corner_ghosts = scenario.corner_ghosts, .component_count = 2});
   simulation.set_initializer([](Region&) {});
   KernelBuilder kernel = simulation.add_kernel("advect", [=](Region& region) {
+    clear_output(region, field);
     if (region.get_step().value < kTestedStep) return;
     const InputView input = region.read(field);
     const OutputView output = region.write(field);
@@ -179,9 +179,11 @@ double sum_after_steps(const Kernel& kernel) {
   const Field ones = simulation.add_field("ones");
   const Field result = simulation.add_field("result");
   simulation.set_initializer([=](Region& region) { std::fill_n(region.write_array(ones), 256, 1.0); });
-  simulation.add_kernel("update", [=](Region& region) { kernel(region, region.read(ones), region.write(result)); })
-      .reads_local(ones)
-      .writes(result);
+  const auto update_result = [=](Region& region) {
+    clear_output(region, result);
+    kernel(region, region.read(ones), region.write(result));
+  };
+  simulation.add_kernel("update", update_result).reads_local(ones).writes(result);
   return integrate_field(run_simulation(simulation, 4).back(), result, 2);
 }
 
@@ -232,7 +234,6 @@ TEST(IndexCheck, AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow) {
               testing::ThrowsMessage<Error>(HasSubstr("is written at index (16, 0, 0)")));
 }
 
-// Expected to fail. See journal/bugs/mesh/speculative-output-accesses.md.
 TEST(IndexCheck, AFluxLoopAlongAnotherAxisSeesItsWrites) {
   if (!detail::kCanSpeculate) GTEST_SKIP() << "this build has no speculative loops";
   Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 8});
@@ -245,11 +246,10 @@ TEST(IndexCheck, AFluxLoopAlongAnotherAxisSeesItsWrites) {
       if (face[1] < 8) flux(face) = 2;
     });
     read_values.push_back(flux(0, 0));
+    region.for_each_face(0, [&](const Index& face) { flux(face) = 0; });
   });
   static_cast<void>(run_simulation(simulation, 1));
-  ASSERT_EQ(read_values.back(), 2);
-  if (read_values.size() == 1) GTEST_SKIP() << "the compiler did not recognize the constant offset";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_values.front(), 2), "read_values");
+  EXPECT_THAT(read_values, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(2)));
 }
 
 TEST(IndexCheck, RefusesAFaceLoopOverACellFieldInALaterStep) {

@@ -32,7 +32,8 @@ class InheritedReductions {
   std::optional<RegridSchedule> source_schedule_;  ///< Set if the schedule or an allowance has changed.
 };
 
-/// Sets the unplanned_regrids of a patch whose cursor has_source_schedule, and clears the cursor.
+/// Sets the unplanned_regrids of a patch whose cursor has_source_schedule, and clears the cursor. Throws Error if they
+/// depend on options that the source does not record.
 void plan_inherited_reductions(PatchStage& stage);
 
 }  // namespace nudge::mesh

@@ -1,6 +1,5 @@
 // A lagged timestep stays valid when a continued run regrids on another schedule.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "mesh/testing/profiles.h"
 #include "reference/reference.h"
@@ -14,6 +13,7 @@ struct RunSegment {
   ReductionOptions options;
   bool awaits_first = false;       ///< A control awaits the lagged result before the kernel contributes to it.
   bool records_allowances = true;  ///< False for the configuration that 48feb99 stores.
+  std::optional<ReductionOptions> source_options;
 };
 
 /// Each regrid refines all patches. Scalar 0 is the lagged smallest cell size over the current one.
@@ -25,6 +25,7 @@ SimulationBase create_courant_simulation(const RunSegment& segment) {
   simulation.set_initializer([](Region&) {});
   if (segment.regrid_interval > 0) simulation.set_refinement_criterion(create_half_space_criterion(0, 1));
   const Reduction lagged = simulation.add_reduction("lagged", Min{}, segment.options);
+  if (segment.source_options) simulation.set_source_options(lagged, *segment.source_options);
   const Reduction current = simulation.add_reduction("current", Min{});
   const Scalar ratio = simulation.add_scalar("courant_number");
   if (segment.awaits_first) simulation.add_control([](Control&) {}).awaits(lagged);
@@ -67,8 +68,9 @@ std::vector<double> list_courant_numbers(const std::vector<RunSegment>& segments
         {.final_step = {segment.final_step}, .needs_records = [](Step) { return true; }, .on_step = save_step},
         std::move(start));
     configuration = simulation.get_configuration();
-    if (!segment.records_allowances)
-      std::erase_if(configuration, [](const auto& entry) { return entry.first.ends_with(".regrid_allowance"); });
+    std::erase_if(configuration, [&](const auto& entry) {
+      return !segment.records_allowances && (entry.first.ends_with("_allowance") || entry.first.ends_with("_exponent"));
+    });
   }
   return courant_numbers;
 }
@@ -101,11 +103,30 @@ TEST(InheritedReductions, AreScaledIfTheSourceHadNoLagOrExponent) {
   }
 }
 
-/// An expected failure: the source does not record that it had no lag.
-TEST(InheritedReductions, AreScaledAfterAnOlderSourceWithoutALag) {
+TEST(InheritedReductions, AreScaledIfTheSourceHadAnotherExponent) {
   const std::vector<double> courant_numbers =
-      list_courant_numbers({{4, 4, {}, false, false}, {5, 4, {.lag = 1, .cell_size_exponent = 1}}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(courant_numbers.at(0), 1), "courant_numbers");
+      list_courant_numbers({{4, 4, {.lag = 1, .cell_size_exponent = 1}}, {5, 4, {.lag = 1, .cell_size_exponent = 2}}});
+  EXPECT_LE(courant_numbers.at(0), 0.5);
+}
+
+TEST(InheritedReductions, NeedTheOptionsOfAnOlderSourceOnlyWithARegridWithinTheLag) {
+  const ReductionOptions options{.lag = 2, .cell_size_exponent = 1};
+  const auto continue_from_step = [&](std::uint64_t step) {
+    return list_courant_numbers({{step, 8, {}, false, false}, {step + 2, 8, options}});
+  };
+  for (const std::uint64_t step : {7, 8, 9}) {
+    EXPECT_THAT([&] { return continue_from_step(step); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("pass the source's options to set_source_options")));
+  }
+  for (const std::uint64_t step : {6, 10}) EXPECT_EQ(continue_from_step(step), std::vector(2, 1.0));
+}
+
+TEST(InheritedReductions, AreScaledByTheGivenOptionsOfAnOlderSource) {
+  const ReductionOptions options{.lag = 1, .cell_size_exponent = 1};
+  for (const ReductionOptions& former : {ReductionOptions{}, {.lag = 1}, options}) {
+    EXPECT_EQ(list_courant_numbers({{4, 4, former, false, false}, {9, 4, options, false, true, former}}),
+              std::vector(5, 1.0));
+  }
 }
 
 TEST(InheritedReductions, NeedAnExponentIfTheyCannotBeRefreshed) {
@@ -115,6 +136,34 @@ TEST(InheritedReductions, NeedAnExponentIfTheyCannotBeRefreshed) {
   EXPECT_THAT([&] { return continue_from_step(4); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("set its cell_size_exponent")));
   EXPECT_EQ(continue_from_step(5), std::vector(2, 1.0));
+}
+
+/// Returns the lagged result over the current one, in the step after a refinement.
+double compute_lagged_ratio(ReductionOperator op, int exponent, double sign, int power) {
+  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 2, .max_level = 1, .regrid_interval = 2});
+  simulation.set_initializer([](Region&) {});
+  simulation.set_refinement_criterion(create_half_space_criterion(0, 1));
+  const Reduction limit = simulation.add_reduction("limit", op, {.lag = 1, .cell_size_exponent = exponent});
+  const Scalar lagged = simulation.add_scalar("lagged");
+  const auto get_limit = [=](double cell_size) { return sign * std::pow(cell_size, power); };
+  simulation.add_control([=](Control& control) { control.set_scalar(lagged, control.get_reduction(limit)); })
+      .awaits(limit);
+  simulation
+      .add_kernel("limit",
+                  [=](Region& region) { region.contribute(limit, get_limit(region.get_geometry().cell_size[0])); })
+      .contributes(limit);
+  return run_simulation(simulation, 3).back().patches.front().descriptor.scalars[0] / get_limit(0.25);
+}
+
+TEST(LaggedReduction, RefusesAnExponentWithoutEffect) {
+  EXPECT_THAT([] { return compute_lagged_ratio(Max{}, 1, 1, -1); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("set it to -1 for a rate")));
+  EXPECT_THAT([] { return compute_lagged_ratio(Min{}, -1, 1, 1); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("set it to 1 for a CFL timestep")));
+  EXPECT_EQ(compute_lagged_ratio(Max{}, -1, 1, -1), 1);
+  EXPECT_EQ(compute_lagged_ratio(Min{}, 2, 1, 2), 1);
+  EXPECT_EQ(compute_lagged_ratio(Max{}, 1, -1, 1), 1);
+  EXPECT_EQ(compute_lagged_ratio(Min{}, -1, -1, -1), 1);
 }
 
 }  // namespace

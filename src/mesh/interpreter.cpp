@@ -5,6 +5,7 @@
 
 #include "mesh/halo_prefetch.h"
 #include "mesh/region.h"
+#include "mesh/regrid_agreement.h"
 #include "mesh/state_checks.h"
 
 namespace nudge::mesh {
@@ -57,6 +58,7 @@ void SimulationBase::build_stage(const StageInfo& info, StageBuilder& builder) c
   const Operation& operation = stage.get_operation();
   // Only the first operation of a step can have a stage without having tasks.
   if (!operation.has_tasks(stage)) return operation.Operation::declare_tasks(stage, builder);
+  if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->declare_tasks(stage, builder);
   operation.declare_tasks(stage, builder);
 }
 
@@ -67,6 +69,7 @@ void SimulationBase::run_task(TaskContext& task) const {
 
 void SimulationBase::finish_stage(StageOutcome& outcome) const {
   PatchStage stage(get_compiled_program(), outcome.get_stage());
+  if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->finish_stage(stage, outcome);
   count_halo_exchanges(stage);
   do {
     const Operation& operation = stage.get_operation();

@@ -18,7 +18,7 @@ TEST(KernelInput, PrefetchedHalosAtATwistShiftNeedNoInteriorTask) {
     simulation.set_refinement_criterion(create_half_space_criterion(1, 0.49));
     // The interior cells stay zero, as they are until their tasks have run.
     const auto copy_boundary_cells = [=](Region& region) {
-      if (region.get_task_index() > 0) return;
+      if (region.get_task_index() > 0) return clear_output(region, field);
       region.for_each_cell([&](const Index& cell) { region.write(field)(cell) = region.read(field)(cell); });
     };
     simulation.add_kernel("copy", copy_boundary_cells)

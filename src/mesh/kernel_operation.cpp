@@ -5,7 +5,6 @@
 
 #include "mesh/halo.h"
 #include "mesh/halo_prefetch.h"
-#include "mesh/state_checks.h"
 
 namespace nudge::mesh {
 namespace {
@@ -55,6 +54,24 @@ void clear_outputs(const PatchStage& stage, const RegionShape& shape, std::span<
     });
   }
 }
+
+/// A copy of some ranges of the payload, which a kernel changes in place.
+class PayloadBackup {
+ public:
+  PayloadBackup(TaskContext& task, const std::vector<ByteRange>& ranges) {
+    for (const ByteRange& range : ranges) {
+      const MutableBytes bytes = task.write_block(kPayloadBlock, range);
+      copies_.emplace_back(bytes, std::vector(bytes.begin(), bytes.end()));
+    }
+  }
+
+  void restore_bytes() const {
+    for (const auto& [bytes, copy] : copies_) std::ranges::copy(copy, bytes.begin());
+  }
+
+ private:
+  std::vector<std::pair<MutableBytes, std::vector<std::byte>>> copies_;
+};
 
 }  // namespace
 
@@ -124,6 +141,8 @@ void KernelOperation::compile(Program& program) {
         fmt::format("kernel '{}' writes the payload, so it must not read ghost cells or be inside add_retry", name));
   }
   split_patch(program);
+  for (const Field field : accesses.written_fields)
+    write_requirements_.push_back(find_write_requirement(program, *this, field));
   compute_task_ = program.add_task_type(name, std::bind_front(&KernelOperation::run_compute_task, this));
   send_task_ = program.add_task_type(
       "send_halos", [](const PatchStage& stage, TaskContext& task) { get_exchange(stage).send_current_halos(task); });
@@ -151,17 +170,18 @@ void KernelOperation::split_patch(const Program& program) {
   }
 }
 
-/// The agreement on a regrid runs beside the step's first compute kernel.
-const Operation* KernelOperation::find_overlapped_agreement(const PatchStage& stage) const {
-  // A coarser neighbor would join the agreement only after it has the fluxes of this patch's next substep.
-  if (scope.first_correction != kNoOperation) return nullptr;
-  const Operation& agreement = *stage.program.operations[stage.program.agreement_operation];
-  return task_kind == TaskKind::kCompute && agreement.has_tasks(stage) ? &agreement : nullptr;
+std::vector<ByteRange> KernelOperation::list_payload_ranges(const PatchStage& stage) const {
+  std::vector<ByteRange> ranges;
+  const std::uint64_t size_bytes = stage.descriptor.header.payload_size_bytes;
+  if (size_bytes == 0) return ranges;
+  for (const PayloadWindow& get_window : payload_windows) {
+    if (const ByteRange range = get_window(stage.step, size_bytes); range.size > 0) ranges.push_back(range);
+  }
+  return ranges;
 }
 
 void KernelOperation::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const Program& program = stage.program;
-  if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->declare_tasks(stage, builder);
   const HaloExchange exchange = get_exchange(stage);
   if (!get_exchanged_fields().empty() && stage.get_cursor().has_prefetched == 0) {
     builder.add_task(send_task_, 0, TaskKind::kCommunication);
@@ -198,13 +218,8 @@ void KernelOperation::declare_compute_task(const PatchStage& stage, StageBuilder
     const FieldSpec& field = stage.program.fields[accesses.written_fields[slot].index];
     interior_task_count == 0 ? builder.creates(block, field.get_size_bytes()) : builder.writes_disjoint(block);
   }
-  if (const std::uint64_t size_bytes = stage.descriptor.header.payload_size_bytes; size_bytes > 0) {
-    if (accesses.reads_payload) builder.reads(kPayloadBlock);
-    for (const PayloadWindow& get_window : payload_windows) {
-      const ByteRange range = get_window(stage.step, size_bytes);
-      if (range.size > 0) builder.writes(kPayloadBlock, range);
-    }
-  }
+  if (accesses.reads_payload && stage.descriptor.header.payload_size_bytes > 0) builder.reads(kPayloadBlock);
+  for (const ByteRange& range : list_payload_ranges(stage)) builder.writes(kPayloadBlock, range);
   declare_awaits(stage, builder);
   if (interior_task_count == 0) {
     declare_contributions(stage, builder);
@@ -227,12 +242,13 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
       shape.task_index == 0 ? get_exchange(stage).receive_halos(task, scope.loop_depth, layout_)
                             : std::span<const InputView>{};
   thread_local std::vector<double> contributions;
-  const auto run_kernel = [&](std::span<const MutableBytes> outputs, bool is_speculative = false) {
+  bool is_speculative = false;
+  const auto run_in_region = [&](std::span<const MutableBytes> outputs, const auto& function) {
     reset_contributions(stage, contributions);
     TaskRegion region(stage, *this, task, shape, padded_views, outputs, contributions);
     region.set_speculative(is_speculative);
     if (is_speculative && speculation_.needs_margins()) region.enable_input_margins();
-    update_region(stage, task, region);
+    function(region);
     if (region.has_copied_array()) layout_ = ArrayLayout::kDense;
   };
   thread_local std::vector<MutableBytes> outputs;
@@ -240,15 +256,23 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     outputs.push_back(task.write_block(stage.program.get_output_block(slot)));
   }
-  const auto run_from_zero = [&](bool is_speculative) {
+  std::bitset<3> face_loop_axes;
+  const auto run_from_zero = [&](bool speculates) {
+    is_speculative = speculates;
     if (interior_task_count > 0) {
       if (!is_speculative) clear_outputs(stage, shape, outputs);
     } else if (!fills_outputs()) {
       for (const MutableBytes output : outputs) std::memset(output.data(), 0, output.size());
     }
-    run_kernel(outputs, is_speculative);
+    run_in_region(outputs, [&](TaskRegion& region) {
+      update_region(stage, task, region);
+      check_opened_outputs(stage, region);
+      for (int axis = 0; axis < 3; ++axis) face_loop_axes[axis] = region.has_run_loop(axis);
+    });
   };
-  // A payload changes in place, so its kernel cannot run twice.
+  const bool is_checked = !outputs.empty() && output_checks_.select_task(stage);
+  const PayloadBackup former_payload(task, is_checked ? list_payload_ranges(stage) : std::vector<ByteRange>{});
+  // A payload changes in place, so a speculative run could not be discarded without copying it.
   payload_windows.empty() ? speculation_.run_kernel(std::ref(run_from_zero)) : run_from_zero(false);
   if (interior_task_count == 0) {
     submit_contributions(stage, task, contributions);
@@ -256,7 +280,35 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     std::ranges::copy(as_bytes(std::span(contributions)),
                       task.write_block(partial_contributions_, get_partial_range(stage, shape.task_index)).begin());
   }
-  if (is_check_mode() && payload_windows.empty()) check_written_cells(stage, shape, outputs, run_kernel);
+  if (!is_checked) return;
+  check_outputs(stage, task, shape, outputs, face_loop_axes,
+                [&](std::span<const MutableBytes> other_outputs, const auto& function) {
+                  const PayloadBackup new_payload(task, list_payload_ranges(stage));
+                  former_payload.restore_bytes();
+                  run_in_region(other_outputs, function);
+                  new_payload.restore_bytes();
+                });
+}
+
+/// This check is free, so it covers every task.
+void KernelOperation::check_opened_outputs(const PatchStage& stage, const TaskRegion& region) const {
+  for (std::size_t slot = 0; slot < write_requirements_.size(); ++slot) {
+    if (region.has_opened_output(slot) || write_requirements_[slot] != WriteRequirement::kEveryValue ||
+        region.get_boxes().empty()) {
+      continue;
+    }
+    throw_unwritten_value(stage, stage.program.fields[accesses.written_fields[slot].index],
+                          region.get_boxes().front().lower, 0);
+  }
+}
+
+void KernelOperation::check_outputs(const PatchStage& stage, TaskContext& task, const RegionShape& shape,
+                                    std::span<const MutableBytes> outputs, std::bitset<3> face_loop_axes,
+                                    const RegionReplay& replay_region) const {
+  check_written_cells(stage, shape, outputs, write_requirements_, face_loop_axes,
+                      [&](std::span<const MutableBytes> marked_outputs) {
+                        replay_region(marked_outputs, [&](TaskRegion& region) { update_region(stage, task, region); });
+                      });
 }
 
 void KernelOperation::combine_partial_contributions(const PatchStage& stage, TaskContext& task) const {
@@ -270,7 +322,6 @@ void KernelOperation::combine_partial_contributions(const PatchStage& stage, Tas
 }
 
 int KernelOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
-  if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->finish_stage(stage, outcome);
   PatchEditor& patch = outcome.get_patch();
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     const Field field = accesses.written_fields[slot];

@@ -5,6 +5,7 @@
 
 #include "mesh/halo.h"
 #include "mesh/index_check.h"
+#include "mesh/output_check.h"
 #include "mesh/region.h"
 
 namespace nudge::mesh {
@@ -23,16 +24,26 @@ class KernelOperation : public Operation {
   int interior_task_count = 0;
   std::vector<PayloadWindow> payload_windows;
 
+ protected:
+  /// Calls `function` with a region of the current task that has other `outputs`, and discards its other effects.
+  using RegionReplay =
+      std::function<void(std::span<const MutableBytes> outputs, const std::function<void(TaskRegion&)>& function)>;
+
  private:
   virtual void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const = 0;
   /// Declares what update_region accesses beyond its region in the boundary task.
   virtual void declare_boundary_accesses(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
   /// True if update_region assigns every value of its outputs, which then need no zeros.
   [[nodiscard]] virtual bool fills_outputs() const { return false; }
+  /// Throws Error if the user's code has left a value unwritten that `outputs` depend on.
+  virtual void check_outputs(const PatchStage& stage, TaskContext& task, const RegionShape& shape,
+                             std::span<const MutableBytes> outputs, std::bitset<3> face_loop_axes,
+                             const RegionReplay& replay_region) const;
 
   [[nodiscard]] static HaloExchange get_exchange(const PatchStage& stage);
   void split_patch(const Program& program);
-  [[nodiscard]] const Operation* find_overlapped_agreement(const PatchStage& stage) const;
+  [[nodiscard]] std::vector<ByteRange> list_payload_ranges(const PatchStage& stage) const;
+  void check_opened_outputs(const PatchStage& stage, const TaskRegion& region) const;
   void declare_compute_task(const PatchStage& stage, StageBuilder& builder, int task_index) const;
   void run_compute_task(const PatchStage& stage, TaskContext& task) const;
   void combine_partial_contributions(const PatchStage& stage, TaskContext& task) const;
@@ -43,8 +54,10 @@ class KernelOperation : public Operation {
   TaskType send_task_ = 0;
   TaskType combine_task_ = 0;
   BlockId partial_contributions_ = 0;
+  std::vector<WriteRequirement> write_requirements_;  ///< Of the written_fields.
   // These adapt to the kernel, and change no result.
   mutable SpeculationControl speculation_;
+  mutable OutputCheckSchedule output_checks_;
   mutable std::atomic<ArrayLayout> layout_ = ArrayLayout::kAlignedRows;
 };
 

@@ -18,14 +18,15 @@ int run_main(int argc, char** argv, const mesh::SimulationBase& simulation) {
     if (!options.workload_path.empty()) {
       throw Error("this program takes no input file, but was given " + options.workload_path.string());
     }
-    return check_program(std::make_shared<const mesh::SimulationBase>(simulation));
+    // The caller owns it. A copy would lose the type of a subclass.
+    return check_program({std::shared_ptr<const Application>(), &simulation});
   });
 }
 
-int run_main(int argc, char** argv, const std::function<mesh::SimulationBase(Parameters&)>& create_simulation) {
+int mesh::detail::run_simulation_main(int argc, char** argv, const SimulationFactory& create_simulation) {
   return run_main(argc, argv, [&](const ApplicationOptions& options) {
     Parameters parameters(options.workload_path);
-    auto simulation = std::make_shared<mesh::SimulationBase>(create_simulation(parameters));
+    const std::shared_ptr<SimulationBase> simulation = create_simulation(parameters);
     parameters.refuse_unknown_keys();
     for (const auto& [key, value] : parameters.get_used_values()) simulation->add_configuration("input." + key, value);
     return check_program(simulation);

@@ -74,6 +74,7 @@ class Operation {
   std::size_t reused_halo_count = 0;  ///< Of the last halo_fields. See halo_reuse.h.
   std::vector<Field> saved_halo_fields;
   std::vector<Field> dead_fields;         ///< The temporary fields whose values no later operation uses.
+  bool can_start_agreement = false;       ///< See find_overlapped_agreement.
   bool is_skipped_in_prediction = false;  ///< See Cursor::is_predicting.
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "mesh/control_flow.h"
 #include "mesh/field_liveness.h"
 #include "mesh/halo_prefetch.h"
 #include "mesh/halo_reuse.h"
@@ -34,6 +35,7 @@ void compile_operations(Program& program) {
   if (program.operations.empty()) throw Error("the simulation has no kernel; call add_kernel");
   if (!program.initializer) throw Error("the simulation has no initializer; call set_initializer");
   check_variable_names(program.fields);
+  program.stage_fields.inherit_options(program);
   for (const auto& operation : program.operations) check_accesses(program, *operation);
   reserve_field_blocks(program);
   compile_reductions(program);
@@ -41,6 +43,7 @@ void compile_operations(Program& program) {
   for (const auto& operation : program.operations) operation->compile(program);
   program.ordering_block = program.reserve_block("task order");
   reserve_retry_rounds_block(program);
+  compile_temporary_backups(program);
   compile_halo_reuse(program);
   compile_prefetches(program);
   compile_field_liveness(program);

@@ -10,6 +10,7 @@
 
 #include "mesh/operation.h"
 #include "mesh/reductions.h"
+#include "mesh/stage_fields.h"
 #include "mesh/topology.h"
 #include "mesh/transfer.h"
 #include "nudge/mesh.h"
@@ -21,6 +22,8 @@ inline constexpr int kMaxReductionCount = 32;
 inline constexpr int kMaxScalarCount = 32;
 inline constexpr int kMaxLoopDepth = 4;
 inline constexpr int kOperationBitCount = 12;
+/// Per step. Turns a loop that runs no kernel and never ends into an error.
+inline constexpr std::uint32_t kMaxBranchCount = 1 << 24;
 
 struct ScalarSpec {
   std::string name;
@@ -45,7 +48,8 @@ struct RegridSchedule {
 };
 
 struct Program {
-  Program(int dimension_count, const MeshOptions& options) : topology(dimension_count, options) {}
+  Program(int dimension_count, const MeshOptions& options)
+      : topology(dimension_count, stage_fields.redirect_transforms(options)) {}
 
   /// Appends an operation within the constructs that are open.
   template <typename Type, typename... Arguments>
@@ -74,6 +78,7 @@ struct Program {
   [[nodiscard]] RegridSchedule get_regrid_schedule() const;
   [[nodiscard]] bool is_regrid_step(Step step) const { return get_regrid_schedule().count_regrids(step, 1) > 0; }
 
+  StageFields stage_fields;
   Topology topology;
   std::vector<FieldSpec> fields;
   std::vector<Field> persistent_fields;

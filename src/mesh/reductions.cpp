@@ -15,10 +15,31 @@ void combine_elements(const ReductionSpec& spec, const double* values, double* t
   for (int index = 0; index < spec.size; ++index) totals[index] = combine_values(spec.op, totals[index], values[index]);
 }
 
+/// The exponents that make a lagged result of `op` stricter after a refinement.
+const char* describe_usual_exponents(ReductionOperator op) {
+  return op == ReductionOperator::kMin
+             ? "1 for a CFL timestep, 2 for a diffusive one, or 0 if the result does not fall with the cell size"
+             : "-1 for a rate such as speed / cell_size, -2 for a diffusive rate, or 0 if the result does not grow as "
+               "the cell size falls";
+}
+
+/// The sign of a contribution decides in which direction an exponent scales it, so the declaration cannot be checked.
+void check_exponent_has_effect(const ReductionSpec& spec, int exponent, std::span<const double> values) {
+  if (spec.lag == 0 || (exponent > 0) == (spec.op == ReductionOperator::kMin)) return;
+  const auto value = std::ranges::find_if(values, [](double other) { return other > 0 && std::isfinite(other); });
+  if (value == values.end()) return;
+  throw Error(fmt::format(
+      "the cell_size_exponent {} of the lagged {} '{}' has no effect on the contribution {:g}, so after a refinement "
+      "it would give the result of coarser cells; set it to {}",
+      exponent, spec.op == ReductionOperator::kMin ? "minimum" : "maximum", spec.name, *value,
+      describe_usual_exponents(spec.op)));
+}
+
 /// Contributes the step's last `values`, with allowance for the patch's refinements before a later step uses them.
 void submit_stored_round(const PatchStage& stage, TaskContext& task, Reduction reduction, std::span<double> values) {
   const ReductionSpec& spec = stage.program.reductions[reduction.index];
-  if (spec.cell_size_exponent.value_or(0) != 0) {
+  if (const int exponent = spec.cell_size_exponent.value_or(0); exponent != 0) {
+    if (stage.program.topology.get_options().max_level > 0) check_exponent_has_effect(spec, exponent, values);
     const int level_count = std::min(stage.program.topology.get_options().max_level - stage.get_location().level,
                                      stage.program.get_regrid_schedule().count_regrids(stage.step, spec.lag));
     for (double& value : values) value = scale_for_refinements(spec, value, level_count);
@@ -162,8 +183,8 @@ bool plan_awaits(const Program& program, Reduction reduction, std::vector<Contri
 std::string describe_missing_exponent(const ReductionSpec& spec, const Operation& awaiting_operation) {
   return fmt::format(
       "reduction '{}' has lag {}, so after a refinement '{}' would get the result of coarser cells; set its "
-      "cell_size_exponent: 1 for a CFL timestep, 2 for a diffusive one, or 0 if it does not depend on the cell size",
-      spec.name, spec.lag, awaiting_operation.name);
+      "cell_size_exponent: {}",
+      spec.name, spec.lag, awaiting_operation.name, describe_usual_exponents(spec.op));
 }
 
 /// A timestep limit of coarse cells is too large for their children.

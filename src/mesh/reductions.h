@@ -23,6 +23,7 @@ struct Contributor {
 struct ReductionSpec : ReductionOptions {
   std::string name;
   ReductionOperator op{};
+  std::optional<ReductionOptions> source_options;  ///< See SimulationBase::set_source_options.
 
   // Set by compile_reductions.
   std::vector<Contributor> contributors;

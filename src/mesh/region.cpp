@@ -1,6 +1,7 @@
 #include "mesh/region.h"
 
 #include "mesh/index_check.h"
+#include "mesh/output_check.h"
 
 namespace nudge::mesh {
 namespace {
@@ -47,6 +48,26 @@ class InitialRegion final : public PatchRegion {
   DescriptorHeader& header_;
   PatchEditor& patch_;
 };
+
+/// Runs the initializer again, with `values` in place of `field`. Leaves the patch as it was.
+void repeat_initializer(PatchStage stage, PatchEditor& patch, Field field, MutableBytes values) {
+  std::vector<std::pair<BlockId, std::vector<std::byte>>> backups;
+  const auto save_block = [&](BlockId block) {
+    const ConstBytes bytes = patch.read_block(block);
+    backups.emplace_back(block, std::vector(bytes.begin(), bytes.end()));
+  };
+  save_block(kPayloadBlock);
+  for (const Field other : stage.program.persistent_fields) {
+    save_block(get_current_block(other));
+    std::ranges::fill(patch.write_block(get_current_block(other)), std::byte{});
+  }
+  std::ranges::copy(values, patch.write_block(get_current_block(field)).begin());
+  edit_new_patch(stage, patch, stage.program.initializer);
+  std::ranges::copy(patch.read_block(get_current_block(field)), values.begin());
+  for (const auto& [block, bytes] : backups) {
+    if (!bytes.empty()) std::ranges::copy(bytes, patch.write_block(block).begin());
+  }
+}
 
 }  // namespace
 
@@ -117,7 +138,9 @@ InputView TaskRegion::read(Field field) const {
 
 OutputView TaskRegion::write(Field field) {
   const FieldSpec& spec = check_field(get_operation().accesses.written_fields, "writes", field);
-  return attach_checks(view_field(spec, outputs_[find_handle(get_operation().accesses.written_fields, field)]), field);
+  const std::size_t slot = find_handle(get_operation().accesses.written_fields, field);
+  is_output_opened_[slot] = true;
+  return attach_checks(view_field(spec, outputs_[slot]), field);
 }
 
 void TaskRegion::contribute(Reduction reduction, double value, int index) {
@@ -144,11 +167,18 @@ MutableBytes TaskRegion::create_payload(std::uint64_t /*size_bytes*/) {
 }
 
 void run_initializer(PatchStage& stage, PatchEditor& patch) {
-  for (const Field field : stage.program.persistent_fields) {
-    patch.resize_block(get_current_block(field), stage.program.fields[field.index].get_size_bytes(),
-                       Lifetime::kPersistent);
+  const Program& program = stage.program;
+  for (const Field field : program.persistent_fields)
+    patch.resize_block(get_current_block(field), program.fields[field.index].get_size_bytes(), Lifetime::kPersistent);
+  InitialRegion region(stage, patch);
+  program.initializer(region);
+  for (const Field field : program.persistent_fields) {
+    const FieldSpec& spec = program.fields[field.index];
+    if (!spec.face_axis || region.has_run_loop(*spec.face_axis) || !region.has_run_loop(detail::kCellLoop)) continue;
+    check_initial_faces(
+        stage, spec, patch.read_block(get_current_block(field)),
+        [&](std::span<const MutableBytes> outputs) { repeat_initializer(stage, patch, field, outputs[0]); });
   }
-  edit_new_patch(stage, patch, stage.program.initializer);
 }
 
 void edit_new_patch(PatchStage& stage, PatchEditor& patch, const KernelFunction& function) {

@@ -1,6 +1,7 @@
 // The Region objects that user code receives.
 #pragma once
 
+#include <bitset>
 #include <memory>
 #include <span>
 #include <vector>
@@ -43,10 +44,11 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
   [[nodiscard]] bool has_copied_array() const { return has_copied_array_; }
 
   /// Makes the loops visit only `box`, which is a part of the region, with all its faces. It must stay valid.
-  void select_box(const Box& box) {
+  void select_flux_box(const Box& box, int axis) {
     shape_.boxes = {&box, 1};
-    set_computes_fluxes();
+    set_flux_axis(axis);
   }
+  using Region::has_run_loop;
   using Region::set_speculative;
 
  protected:
@@ -90,6 +92,8 @@ class TaskRegion final : public PatchRegion {
   MutableBytes create_payload(std::uint64_t size_bytes) override;
   /// Makes read return the results of copy_with_margins.
   void enable_input_margins() { input_copies_.resize(get_stage().program.fields.size()); }
+  /// True if write was called for the written field number `slot`.
+  [[nodiscard]] bool has_opened_output(std::size_t slot) const { return is_output_opened_[slot]; }
 
  private:
   struct InputCopy {
@@ -102,6 +106,7 @@ class TaskRegion final : public PatchRegion {
   std::span<const InputView> padded_views_;
   std::span<const MutableBytes> outputs_;
   std::span<double> contributions_;
+  std::bitset<kMaxFieldCount> is_output_opened_;
 };
 
 /// Creates the persistent fields of `patch` and calls the initializer. `stage` describes that patch, and gets the size

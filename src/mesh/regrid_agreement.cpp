@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "mesh/flux_correction.h"
 #include "mesh/halo.h"
+#include "mesh/kernel_operation.h"
 #include "mesh/reductions.h"
 #include "mesh/refinement_buffer.h"
 #include "mesh/region.h"
@@ -104,6 +106,8 @@ class AgreementOperation final : public Operation {
       add_handle(accesses.halo_fields, field);
     }
     check_accesses(program, *this);
+    for (const auto& operation : std::span(program.operations).first(index))
+      operation->can_start_agreement = can_overlap(program, *operation);
     plan_block_ = reserve_plan_block(program);
     round_task_ = program.add_task_type("agree_regrid", std::bind_front(&AgreementOperation::run_round, this));
     halo_task_ = program.add_task_type("send_criterion_halos", [this](const PatchStage& stage, TaskContext& task) {
@@ -140,6 +144,20 @@ class AgreementOperation final : public Operation {
   }
 
  private:
+  [[nodiscard]] bool can_overlap(const Program& program, const Operation& operation) const {
+    // All patches must join at the same operation, but only some have the tasks of a flux correction. After one in a
+    // subcycle, a coarser neighbor would join only when it has the fluxes of this patch's next substep.
+    if (operation.scope.first_correction != kNoOperation || dynamic_cast<const FluxCorrection*>(&operation) != nullptr)
+      return false;
+    const auto* kernel = dynamic_cast<const KernelOperation*>(&operation);
+    if (kernel != nullptr && kernel->task_kind == TaskKind::kCompute) return true;
+    // A temporary input of the criterion's boundary kernels has to be written first.
+    return std::ranges::any_of(operation.accesses.written_fields, [&](Field field) {
+      return program.fields[field.index].lifetime == Lifetime::kPersistent ||
+             !contains_handle(accesses.read_fields, field);
+    });
+  }
+
   [[nodiscard]] HaloExchange get_exchange(const PatchStage& stage) const {
     return {stage, accesses.halo_fields, MessageChannel(index, kCriterionHalos)};
   }
@@ -207,6 +225,13 @@ class AgreementOperation final : public Operation {
 
 void add_agreement_operation(Program& program) {
   program.agreement_operation = program.add_operation<AgreementOperation>().index;
+}
+
+const Operation* find_overlapped_agreement(const PatchStage& stage) {
+  const Operation& operation = stage.get_operation();
+  const Operation& agreement = *stage.program.operations[stage.program.agreement_operation];
+  return operation.can_start_agreement && agreement.has_tasks(stage) && operation.has_tasks(stage) ? &agreement
+                                                                                                   : nullptr;
 }
 
 }  // namespace nudge::mesh

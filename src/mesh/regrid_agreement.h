@@ -1,4 +1,4 @@
-// Neighbors agree on a 2:1 balanced regrid, by one-byte messages that overlap the step's first compute stage.
+// Neighbors agree on a 2:1 balanced regrid, by one-byte messages that overlap the step's first kernel or solve.
 //
 // 0. With a refinement_buffer, the tags first spread to the patches around them.
 // 1. A patch refines if its criterion says so or a finer neighbor refines. Only finer patches are waited for, so the
@@ -24,5 +24,8 @@ struct RegridPlan {
 
 /// Appends the program's agreement_operation. It has tasks unless an earlier stage has included them.
 void add_agreement_operation(Program& program);
+/// The agreement_operation if the current stage also runs the tasks of the agreement, or else null. That
+/// is the step's first stage that computes or writes a field, so the criterion sees the fields as the step found them.
+[[nodiscard]] const Operation* find_overlapped_agreement(const PatchStage& stage);
 
 }  // namespace nudge::mesh

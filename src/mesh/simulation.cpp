@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <typeinfo>
 
 #include "mesh/descriptor.h"
 #include "mesh/inherited_reductions.h"
@@ -30,10 +31,23 @@ std::string join_axes(const Topology& topology, const Range& values) {
   return fmt::format("{}", fmt::join(std::span(values).first(topology.get_dimension_count()), " "));
 }
 
+bool is_library_type(const std::type_info& type) {
+  return type == typeid(SimulationBase) || type == typeid(Simulation<2>) || type == typeid(Simulation<3>);
+}
+
 }  // namespace
 
 SimulationBase::SimulationBase(int dimension_count, const MeshOptions& options)
     : program_(std::make_shared<Program>(dimension_count, options)) {}
+
+SimulationBase::SimulationBase(const SimulationBase& other) { *this = other; }
+
+SimulationBase& SimulationBase::operator=(const SimulationBase& other) {
+  if (this == &other) return *this;
+  program_ = other.program_;
+  is_copy_of_subclass_ = other.is_copy_of_subclass_ || !is_library_type(typeid(other));
+  return *this;
+}
 
 Field SimulationBase::add_field(std::string name, FieldOptions options) {
   const Topology& topology = program_->topology;
@@ -78,6 +92,15 @@ Reduction SimulationBase::add_reduction(std::string name, ReductionOperator op, 
   return {add_spec(*program_, program_->reductions, {options, std::move(name), op}, kMaxReductionCount, "reduction")};
 }
 
+void SimulationBase::set_source_options(Reduction reduction, const ReductionOptions& options) {
+  program_->check_changeable();
+  if (reduction.index >= program_->reductions.size())
+    throw Error("set_source_options got a reduction of another simulation");
+  ReductionSpec& spec = program_->reductions[reduction.index];
+  check_range(spec.name, "the source's lag", options.lag, 0, kMaxReductionLag);
+  spec.source_options = options;
+}
+
 Scalar SimulationBase::add_scalar(std::string name, double initial_value) {
   return {add_spec(*program_, program_->scalars, {std::move(name), initial_value}, kMaxScalarCount, "scalar")};
 }
@@ -96,6 +119,11 @@ void SimulationBase::set_refinement_criterion(RefinementCriterion criterion, con
 void SimulationBase::set_regrid_hook(KernelFunction hook) { program_->regrid_hook = std::move(hook); }
 
 std::map<std::string, std::string> SimulationBase::get_configuration() const {
+  if (is_copy_of_subclass_ && is_library_type(typeid(*this))) {
+    throw Error(
+        "a subclass of Simulation was copied to its base class, which drops its overrides and members; declare the "
+        "variable or the result of the function that creates it with the type of the subclass");
+  }
   const Program& program = get_compiled_program();
   const Topology& topology = program.topology;
   const MeshOptions& options = topology.get_options();

@@ -39,6 +39,7 @@ TEST_F(StateChecks, NamesTheFirstValueThatIsNotFinite) {
              [](Region&, const OutputView& values, const Index& cell) { values(cell) = NAN; });
   add_writer(simulation.add_field("gas", {.component_count = 2}),
              [](Region& region, const OutputView& values, const Index& cell) {
+               values(cell, 0) = values(cell, 1) = 0;
                if (region.get_step() >= Step{3} && cell >= Index{5, 2, 0})
                  values(cell, 1) = cell[1] < 2 ? 0 : -INFINITY;
              });
@@ -63,16 +64,6 @@ TEST_F(StateChecks, NamesAScalarThatIsNan) {
   const Scalar time = simulation.add_scalar("time");
   simulation.add_control([=](Control& control) { control.set_scalar(time, NAN); });
   EXPECT_THAT(get_error(), testing::HasSubstr("scalar 'time' is NaN"));
-}
-
-TEST_F(StateChecks, CheckModeNamesAFieldThatIsWrittenInPart) {
-  add_writer(simulation.add_field("accumulated"),
-             [](Region&, const OutputView& values, const Index& cell) { values(cell) += 0; });
-  add_writer(simulation.add_field("u"), [](Region&, const OutputView& values, const Index& cell) {
-    if (cell != Index{3, 4, 0}) values(cell) = 0;
-  });
-  EXPECT_EQ(get_error(), "");
-  EXPECT_THAT(get_error(true), testing::HasSubstr("field 'u' only in part, so it became zero at cell (3, 4)"));
 }
 
 TEST_F(StateChecks, CheckModeNamesARawWriteToTheCellsOfAnotherTask) {

@@ -15,12 +15,19 @@ no allowance for such a reduction, so its source passed for an older one. Every 
 program without a criterion or exponent that awaits before it contributes cannot be refreshed. It used the stale result, and
 now fails with the error that an adaptive program gets at its start.
 
-**Limit.** Data of 48feb99 and earlier does not record `lag` or `cell_size_exponent`, so it counts as adaptive with the new
+**Older sources.** Data of 48feb99 and earlier does not record `lag` or `cell_size_exponent`, so it counted as adaptive with the new
 program's options. Assuming no allowance would be safe, but an unchanged program would no longer give the digests of an
 uninterrupted run.
 
 That rule was built, and undone: it changed the digests of every plain upgrade near a regrid, to protect an upgrade that also changes these options. No rule serves
 both, since a result that was halved for a regrid equals an unscaled result of half the size.
 
-**Test.** `InheritedReductions.*`. The first three fail when linked with the library of 48feb99, and the last two without the
-second attempt.
+**Third attempt.** So the user decides. Such a source is refused if a result that the new run awaits has a regrid within its lag, unless
+`set_source_options` gives the former options. Other steps, and reductions without an exponent, need nothing.
+
+**An exponent without effect.** The error message advised `cell_size_exponent = 1` for every reduction. On a maximum of speed / cell_size,
+max(value, value / 2) is the value itself, and the Courant number was 2. Refusing the declaration would also refuse a maximum of -dt, for
+which 1 is right. So the first positive contribution is refused, and the advice depends on the operator. The configuration now records the
+exponent: after `--from` with a corrected one, the source's results count as unscaled.
+
+**Tests.** `InheritedReductions.*` and `LaggedReduction.RefusesAnExponentWithoutEffect`.

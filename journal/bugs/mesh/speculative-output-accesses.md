@@ -15,10 +15,9 @@ the view lacks layer 0. The same kernels as before run a second time, so no resu
 Throwing at the end of a loop with violations was rejected: it leaves wrong values within that loop. Margins around outputs would
 have to exist in every call, since the first invalid write can occur in any step.
 
-**Limits.** The unordered loops of a flux function have no segments. There, a loop over the faces of another axis than that of `flux`
-still has all its accesses to `flux` redirected in the speculative call, so the bug is open for it:
-`AFluxLoopAlongAnotherAxisSeesItsWrites` is expected to fail. Running such loops in the exact copy was not tried, because it could
-change the results of vector math.
+**Flux functions.** Their unordered loops have no segments, so a loop over the faces of another axis than that of `flux` still had all its
+accesses to `flux` redirected, and a valid function got SIGFPE. Such loops now run in the exact copy. The choice depends only on the axis, so it
+is deterministic; with vector math such a loop may round differently than before. `AFluxLoopAlongAnotherAxisSeesItsWrites` tests it.
 
 **Tests.** `IndexCheck.AGuardedOutputAccessInAFaceLoopNeverSeesWrongValues` and `AnOutputWithTwoIndicesIn3dNeverSeesWrongValues`
 were seen to fail without the fix. `AnInvalidWriteAtAnUpperFaceDoesNotReachTheNextRow` checks that invalid writes are still redirected.

@@ -18,6 +18,15 @@ using ScalarProfile = std::function<double(const Point&)>;
   };
 }
 
+/// Assigns 0 to the cells of the region, for a kernel that then writes only some of them.
+inline void clear_output(Region& region, Field field) {
+  const OutputView output = region.write(field);
+  for (int component = 0; component < output.component_count; ++component) {
+    for (const Box& box : region.get_boxes())
+      box.for_each_index([&](const Index& cell) { *output.get_address(cell, component) = 0; });
+  }
+}
+
 /// Refines the patches that start below `coordinate` along `axis`.
 [[nodiscard]] inline RefinementCriterion create_half_space_criterion(int axis, double coordinate) {
   return [=](const Region& region) {

@@ -1,0 +1,53 @@
+# Unwritten output was committed as 0
+
+**Symptom.** A flux function that looped with `for_each_cell` left the upper faces at 0, and the mass grew by 116% in 10 steps, also
+under `reference --check`. A kernel that wrote one of two components zeroed the other. Both ended with exit code 0.
+
+**Cause.** Outputs start as zero, and only `reference --check` tested that they were written: only those of persistent fields, and not
+those of flux functions, payload kernels or the initializer.
+
+## When to check
+
+The test is a second call on marked arrays, so it cannot run in every task.
+
+| option | result |
+|---|---|
+| Fill with a marker instead of zeros, always. | Rejected. Accumulating kernels need zeros, and a read such as `max(output, x)` would change results. |
+| Scan every output for zeros, and call again if there is one. | Rejected. A field at rest or an unused momentum component doubles the kernel's time for the whole run. |
+| The first call in each process. | Rejected. A kernel that skips cells only on some patches would fail or not according to the placement. |
+| Step 1. | Misses a kernel in a loop that is first entered later, a new level, and a new kernel after `--from`. |
+| **Every task that is not later than the earliest execution that this process has seen on that level, and audits.** | Chosen. |
+
+An execution is the pair of the step and the branch count, which is equal on all patches. No process can have seen one before the run's
+first, so all its patches are checked, on any node, with 16 words per kernel and nothing stored. A node that joins later checks one more
+execution, which is a sample like the audits. The zero fill stays, so an omission that no check meets is still deterministic.
+
+Two tests need no second call. A kernel without a zero in its output has written everything. A kernel that never calls `write` for a
+declared field, as after an early `return`, has written nothing; that is tested in every task.
+
+## The marker
+
+`reference --check` used a signaling NaN. In every run that would break valid kernels that read back what they accumulate: they may
+throw, index with it or never converge. The marker is now a subnormal under the denormals-are-zero mode. It computes and compares as 0,
+and any arithmetic on it, even `+= 0`, replaces it. Only what survives is confirmed with the NaN, which covers other threads,
+processors without that mode, and kernels that set their own.
+
+## Which programs rely on the zeros
+
+The first version required every value of every output. The edge example failed: it writes one component of a temporary face field on the
+branch cut and the other elsewhere. That is valid, so the rule became narrower where the zeros replace nothing:
+
+| output | accepted |
+|---|---|
+| A persistent field, or a temporary one that the kernel reads or an earlier operation writes | Only if every value is written. |
+| Another temporary cell field | Sparse, unless one component is written everywhere and another nowhere. |
+| Another temporary face field | Sparse if the kernel calls `for_each_face` along its axis. Otherwise each component everywhere or nowhere. |
+| A flux | Each component everywhere or nowhere, so `if (axis != 1) return;` stays valid. A face loop may skip walls. |
+| The initializer | Sparse, unless it loops only over cells and leaves a face field's upper faces unwritten next to nonzero values. |
+| A boundary kernel | Anything: its ghost cells start with the values of the `wall` function. |
+
+A refused program that means the zeros assigns them in a first loop, which gives the same digests in every version.
+
+**Not found.** An omission that begins in a later execution is found only by an audit or by `reference --check`.
+
+**Tests.** `OutputCheck.*`, `FluxOutputCheck.*` and `tests/test_mesh_subclass.py`.

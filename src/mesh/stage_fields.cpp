@@ -1,0 +1,235 @@
+#include "mesh/stage_fields.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <cmath>
+
+#include "mesh/program.h"
+
+namespace nudge::mesh {
+namespace {
+
+using WallFunctionPointer = double (*)(const WallGhost&);
+
+/// Null unless the wall is a plain function. Only those can be compared.
+WallFunctionPointer find_wall_pointer(const FieldSpec& field) {
+  const auto* pointer = field.wall.target<WallFunctionPointer>();
+  return pointer == nullptr ? nullptr : *pointer;
+}
+
+bool has_walls(const Topology& topology) {
+  const MeshOptions& options = topology.get_options();
+  return !options.connections.empty() ||
+         std::ranges::count(std::span(options.boundaries).first(topology.get_dimension_count()), Boundary::kWall) > 0;
+}
+
+/// Lets the boundary kernel of `state` run on `stage`.
+class StageWall final : public WallRegion {
+ public:
+  StageWall(WallRegion& wall, Field state, Field stage) : wall_(wall), state_(state), stage_(stage) {}
+
+  [[nodiscard]] InputView read(Field field) const override { return wall_.read(field == state_ ? stage_ : field); }
+  [[nodiscard]] OutputView write_ghosts() override { return wall_.write_ghosts(); }
+  [[nodiscard]] const PatchGeometry& get_geometry() const override { return wall_.get_geometry(); }
+  [[nodiscard]] bool is_upper() const override { return wall_.is_upper(); }
+  [[nodiscard]] Box get_ghost_box() const override { return wall_.get_ghost_box(); }
+  [[nodiscard]] Index get_mirror_index(const Index& ghost) const override { return wall_.get_mirror_index(ghost); }
+  [[nodiscard]] Step get_step() const override { return wall_.get_step(); }
+  [[nodiscard]] int get_iteration() const override { return wall_.get_iteration(); }
+  [[nodiscard]] int get_attempt() const override { return wall_.get_attempt(); }
+  [[nodiscard]] double get_scalar(Scalar scalar) const override { return wall_.get_scalar(scalar); }
+  [[nodiscard]] double get_reduction(Reduction reduction, int index) const override {
+    return wall_.get_reduction(reduction, index);
+  }
+
+ private:
+  WallRegion& wall_;
+  Field state_;
+  Field stage_;
+};
+
+/// Compares the weights along the diagonal of the domain, at the root level.
+bool has_equal_weights(const Topology& topology, const FieldSpec& stage, const FieldSpec& state) {
+  if (!stage.volume_weight || !state.volume_weight) return !stage.volume_weight == !state.volume_weight;
+  const MeshOptions& options = topology.get_options();
+  constexpr int kSampleCount = 16;
+  for (int sample = 0; sample < kSampleCount; ++sample) {
+    PatchLocation root;
+    Index cell{};
+    for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+      const std::int64_t cell_count = options.patch_shape[axis];
+      const std::int64_t index = (cell_count * options.root_patches[axis] - 1) * sample / (kSampleCount - 1);
+      root.position[axis] = static_cast<int>(index / cell_count);
+      cell[axis] = static_cast<int>(index % cell_count);
+    }
+    const PatchGeometry geometry = topology.get_geometry({}, root);
+    const double expected = get_volume_weight(state, geometry, cell);
+    if (std::abs(get_volume_weight(stage, geometry, cell) - expected) > 1e-12 * expected) return false;
+  }
+  return true;
+}
+
+/// Returns false if `transform` changes no value.
+bool try_transform(const std::function<void(const ConnectionValues&)>& transform, const ConnectionValues& crossing) {
+  const auto list_values = [&] {
+    std::vector<std::uint64_t> values;
+    for (int component = 0; component < crossing.values.component_count; ++component) {
+      crossing.box.for_each_index([&](const Index& index) {
+        values.push_back(std::bit_cast<std::uint64_t>(*crossing.values.get_address(index, component)));
+      });
+    }
+    return values;
+  };
+  const std::vector<std::uint64_t> former_values = list_values();
+  transform(crossing);
+  return list_values() != former_values;
+}
+
+/// A transform that ignores a stage field gets its values again, as those of the state.
+void transform_stage(const std::function<void(const ConnectionValues&)>& transform, ConnectionValues crossing,
+                     const std::vector<Field>& states) {
+  if (try_transform(transform, crossing)) return;
+  const Field stage = crossing.field;
+  for (const Field state : states) {
+    crossing.field = state;
+    if (!try_transform(transform, crossing) || states.size() == 1) continue;
+    throw Error(
+        fmt::format("field number {} is a stage of several states, so it cannot inherit the connection's transform of "
+                    "field number {}; transform it too, or give each state its own stage field",
+                    stage.index, state.index));
+  }
+}
+
+/// One stage field, and the states that it serves.
+class StageInheritance {
+ public:
+  StageInheritance(Program& program, Field stage, std::vector<Field> states)
+      : program_(program), field_(stage), stage_(program.fields[stage.index]), states_(std::move(states)) {}
+
+  /// The weight is not inherited, because a solve looks for it when it is added.
+  void check_volume_weight() const {
+    for (const Field state : states_) {
+      if (has_equal_weights(program_.topology, stage_, get_spec(state))) continue;
+      throw Error(fmt::format("field '{}' is a stage of '{}' in a flux update, so it needs the same volume_weight",
+                              stage_.name, get_spec(state).name));
+    }
+  }
+
+  void inherit_interpolation() {
+    if (program_.topology.get_options().max_level == 0 && !program_.topology.has_transforms()) return;
+    const FieldSpec& state = get_spec(states_.front());
+    if (!stage_.is_admissible) {
+      check_unambiguous("is_admissible", [](const FieldSpec& spec) { return spec.is_admissible != nullptr; });
+      stage_.is_admissible = state.is_admissible;
+    }
+    // The defaults of these options suit any quantity, so they stay if the states disagree.
+    const auto is_common = [&](auto FieldOptions::*option) {
+      return std::ranges::all_of(states_, [&](Field other) { return get_spec(other).*option == state.*option; });
+    };
+    if (is_common(&FieldOptions::limits_components_separately))
+      stage_.limits_components_separately |= state.limits_components_separately;
+    if (stage_.prolongation != Prolongation::kLimited || !is_common(&FieldOptions::prolongation)) return;
+    FieldOptions options = stage_;
+    options.prolongation = state.prolongation;
+    FieldSpec spec = create_field_spec(program_.topology, stage_.name, std::move(options));
+    spec.boundary_kernels = std::move(stage_.boundary_kernels);
+    spec.boundary_inputs = std::move(stage_.boundary_inputs);
+    stage_ = std::move(spec);
+  }
+
+  void inherit_wall() {
+    if (find_wall_pointer(stage_) != reflect_even || !has_walls(program_.topology)) return;
+    const FieldSpec& state = get_spec(states_.front());
+    if (stage_.halo_width > 0) {
+      check_unambiguous("wall", [&](const FieldSpec& spec) {
+        return find_wall_pointer(spec) == nullptr || find_wall_pointer(spec) != find_wall_pointer(state);
+      });
+    }
+    stage_.wall = state.wall;
+  }
+
+  /// `staged_states` are the fields that have stages.
+  void inherit_boundary_kernel(int axis, const std::vector<Field>& staged_states) {
+    if (stage_.boundary_kernels[axis] || stage_.halo_width == 0 || !has_walls(program_.topology)) return;
+    check_unambiguous("boundary kernel", [&](const FieldSpec& spec) { return spec.boundary_kernels[axis] != nullptr; });
+    const Field state = states_.front();
+    const BoundaryKernel& kernel = get_spec(state).boundary_kernels[axis];
+    if (!kernel) return;
+    for (const Field input : get_spec(state).boundary_inputs) {
+      if (input == state) continue;
+      if (contains_handle(staged_states, input)) {
+        throw Error(fmt::format(
+            "field '{0}' is a stage of '{1}', whose boundary kernel at the walls of axis {2} reads '{3}', which has "
+            "stages too; call set_boundary_kernel for '{0}', with the matching stage of '{3}' as its input",
+            stage_.name, get_spec(state).name, axis, get_spec(input).name));
+      }
+      add_handle(stage_.boundary_inputs, input);
+    }
+    stage_.boundary_kernels[axis] = [kernel, state, stage = field_](WallRegion& wall) {
+      StageWall stage_wall(wall, state, stage);
+      kernel(stage_wall);
+    };
+  }
+
+ private:
+  [[nodiscard]] const FieldSpec& get_spec(Field field) const { return program_.fields[field.index]; }
+
+  /// Throws Error if there are several states, and `can_differ` holds for one of them.
+  template <typename Predicate>
+  void check_unambiguous(std::string_view option, const Predicate& can_differ) const {
+    if (states_.size() == 1 || std::ranges::none_of(states_, [&](Field state) { return can_differ(get_spec(state)); }))
+      return;
+    throw Error(
+        fmt::format("field '{0}' is a stage of both '{1}' and '{2}', so it cannot inherit their {3}; set the {3} of "
+                    "'{0}', or give each state its own stage field",
+                    stage_.name, get_spec(states_[0]).name, get_spec(states_[1]).name, option));
+  }
+
+  Program& program_;
+  Field field_;
+  FieldSpec& stage_;
+  std::vector<Field> states_;
+};
+
+}  // namespace
+
+void StageFields::add_stage(Field stage, Field state) {
+  if (stage == state) return;
+  std::vector<Field> origins = list_original_states(state);
+  // An update that returns from a stage to its state makes that state no stage.
+  if (contains_handle(origins, stage)) return;
+  if (origins.empty()) origins = {state};
+  for (const Field origin : origins) add_handle(states_[stage.index], origin);
+}
+
+std::vector<Field> StageFields::list_original_states(Field stage) const {
+  const auto entry = states_.find(stage.index);
+  return entry == states_.end() ? std::vector<Field>{} : entry->second;
+}
+
+void StageFields::inherit_options(Program& program) const {
+  std::vector<Field> staged_states;
+  for (const auto& [index, states] : states_) std::ranges::copy(states, std::back_inserter(staged_states));
+  for (const auto& [index, states] : states_) {
+    StageInheritance inheritance(program, {index}, states);
+    inheritance.check_volume_weight();
+    inheritance.inherit_interpolation();
+    inheritance.inherit_wall();
+    for (int axis = 0; axis < program.topology.get_dimension_count(); ++axis)
+      inheritance.inherit_boundary_kernel(axis, staged_states);
+  }
+}
+
+MeshOptions StageFields::redirect_transforms(MeshOptions options) const {
+  for (Connection& connection : options.connections) {
+    if (!connection.transform) continue;
+    connection.transform = [this, transform = std::move(connection.transform)](const ConnectionValues& crossing) {
+      const auto entry = states_.find(crossing.field.index);
+      entry == states_.end() ? transform(crossing) : transform_stage(transform, crossing, entry->second);
+    };
+  }
+  return options;
+}
+
+}  // namespace nudge::mesh
