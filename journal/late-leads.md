@@ -11,5 +11,3 @@ Model testers reported these. None was reproduced independently, and none has a 
 - A directory named `report.json` in one node makes a finished `run --report` exit with 1.
 - The report's counters restarted after all members died while an evicted node lived. Seen once.
 - Commits resumed on full disks under `--keep-last`. Seen once; retention probably freed space.
-- Some dominant periodic lines are refused at a margin of 2.8e-14 of the diagonal. `docs/guide/solvers.md`, which gave 1e-14 as the limit,
-  now says so. The largest refused margin was not measured.

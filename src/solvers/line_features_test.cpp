@@ -1,5 +1,6 @@
 // The options of a field hold in line solves and in sums along axes: volume_weight, wall and is_admissible.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -179,33 +180,51 @@ TEST(LineBounds, ResultsStayWithinTheRangeOfTheSourceAcrossLevels) {
   }
 }
 
-TEST(LineBounds, ComponentsThatAreSolvedSeparatelyStayAdmissible) {
-  const auto is_admissible = [](std::span<const double> fractions) {
-    return std::ranges::min(fractions) > -1e-11 && std::abs(fractions[0] + fractions[1] + fractions[2] - 1) < 1e-11;
-  };
+/// The distance of three mass fractions from those that are positive and have the sum 1.
+double measure_fraction_error(std::span<const double> fractions) {
+  return std::max(-std::ranges::min(fractions), std::abs(fractions[0] + fractions[1] + fractions[2] - 1));
+}
+
+/// Averages or diffuses three steep mass fractions along axis 1, one after another. Returns their largest error.
+double compute_fractions_separately(bool is_average, bool has_admissibility_test) {
   const PointFunction first = create_ramp(17, 3), second = create_ramp(18.3, 4);
   const std::array<PointFunction, 3> fractions{[&](const Point& point) { return 1 - first(point); },
                                                [&](const Point& point) { return first(point) - second(point); },
                                                second};
+  TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2, .boundaries = kAllWalls});
+  FieldOptions options{.component_count = 3};
+  if (has_admissibility_test) {
+    options.is_admissible = [](std::span<const double> values) { return measure_fraction_error(values) < 1e-11; };
+  }
+  const Field result = mesh.add_field([](const Point&) { return 1.0; }, options);
+  for (int component = 0; component < 3; ++component) {
+    const Field source = mesh.add_field(fractions[component]);
+    if (is_average) {
+      mesh.simulation.add_axis_sum(std::to_string(component), {{result, component}, source, {1}, 1.0, true});
+    } else {
+      add_diffusion_solve(mesh, {result, component}, source, 1, 0.1);
+    }
+  }
+  mesh.run_steps();
+  double error = 0;
+  for (const PatchSnapshot& patch : mesh.last_step.patches) {
+    const std::span<const double> values = patch.get_values(result);
+    for (int cell = 0; cell < 64; ++cell) {
+      error = std::max(error, measure_fraction_error(std::array{values[cell], values[64 + cell], values[128 + cell]}));
+    }
+  }
+  return error;
+}
+
+TEST(LineBounds, ComponentsThatAreSolvedSeparatelyStayAdmissible) {
+  for (const bool is_average : {false, true}) EXPECT_LT(compute_fractions_separately(is_average, true), 1e-11);
+}
+
+// Expected failure: see journal/bugs/solvers/line-field-options.md.
+TEST(LineBounds, ComponentsKeepTheirSumWithoutAnAdmissibilityTest) {
   for (const bool is_average : {false, true}) {
-    TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 8, .max_level = 2, .boundaries = kAllWalls});
-    const Field result =
-        mesh.add_field([](const Point&) { return 1.0; }, {.component_count = 3, .is_admissible = is_admissible});
-    for (int component = 0; component < 3; ++component) {
-      const Field source = mesh.add_field(fractions[component]);
-      if (is_average) {
-        mesh.simulation.add_axis_sum(std::to_string(component), {{result, component}, source, {1}, 1.0, true});
-      } else {
-        add_diffusion_solve(mesh, {result, component}, source, 1, 0.1);
-      }
-    }
-    mesh.run_steps();
-    for (const PatchSnapshot& patch : mesh.last_step.patches) {
-      const std::span<const double> values = patch.get_values(result);
-      for (int cell = 0; cell < 64; ++cell) {
-        ASSERT_TRUE(is_admissible(std::array{values[cell], values[64 + cell], values[128 + cell]})) << is_average;
-      }
-    }
+    const double error = compute_fractions_separately(is_average, false);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 1e-11), "error");
   }
 }
 

@@ -20,3 +20,5 @@ pivots, but the rounding of a source of mean 0 would then dominate the solution 
 
 **Tests.** `LongWellConditionedNonDominantLinesAreSolved` was seen to fail without the fix. `SingularNonDominantLinesAreErrors`
 checks the opposite case. `EverySingularAdvectionLineIsAnError` is expected to fail.
+
+**Superseded** by [pivoting](../../line-pivoting.md), which closes the open cases. Their tests now pass or were replaced.

@@ -16,3 +16,5 @@ which the elimination of branching lines cannot represent. Iterative refinement 
 **Cost.** About 8 operations per cell. Not timed.
 
 **Tests.** `PivotFarBelowItsOffDiagonalsIsAnError` was seen to fail without the fix. `SmallPivotsKeepTheAccuracy` is expected to fail.
+
+**Superseded** by [pivoting](../../line-pivoting.md), which closes the open cases. Their tests now pass or were replaced.
