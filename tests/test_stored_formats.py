@@ -4,6 +4,7 @@ Never replace a file in stored_runs/: a change of format needs a new version, an
 file of a release, run `python3 tests/test_stored_formats.py VERSION`.
 """
 
+import contextlib
 import hashlib
 import json
 import re
@@ -15,11 +16,12 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, export_reference, export_step, get_status, run_nudge
+from cluster_harness import SMALL_WORKLOAD, ProcessGroup, export_reference, export_step, get_status, run_nudge
 
 STORED_RUN_DIRECTORY = Path(__file__).resolve().parent / "stored_runs"
 STORED_PATTERNS = ["expected.json", "cluster/n*/control.*", "cluster/n*/commits-*", "cluster/n*/*.segment",
-                   "archive/run.identity", "archive/*.manifest", "archive/*/*.segment"]
+                   "cluster/n*/*.key", "cluster/n*/timeline", "*archive/run.*", "*archive/*.manifest",
+                   "*archive/*/*.segment", "*archive/consumer-*", "*archive/pruned-*"]
 STEP_COUNT = 5
 SAVED_STEPS = {"cluster": [3, 4, 5], "archive": [2, 4, 5]}
 
@@ -34,8 +36,15 @@ def write_stored_run(version: str, directory: Path) -> None:
     workload = directory / "workload.toml"
     workload.write_text(SMALL_WORKLOAD.read_text().replace("patch_cells = 8", "patch_cells = 4"))
     options = ["--scale", 1, "--steps", STEP_COUNT]
-    run_nudge("run", workload, *options, "--nodes", 3, "--data-dir", directory / "cluster", "--archive",
-              directory / "archive", "--keep-last", 3, "--keep-every", 2)
+    with contextlib.closing(ProcessGroup(directory)) as processes:
+        run = processes.start_nudge("run", workload, *options, "--nodes", 3, "--data-dir", directory / "cluster",
+                                    "--archive", directory / "archive", "--keep-last", 3, "--keep-every", 2,
+                                    "--consumer", "reader", "--cost-scale", 100)
+        run.wait_for_lines(1)
+        run_nudge("watch", "--data-dir", directory / "cluster", "--consumer", "reader")
+        run.wait_for_exit()
+    pruned_archive = shutil.copytree(directory / "archive", directory / "pruned_archive")
+    run_nudge("prune", "--archive", pruned_archive, "--keep-last", 1, "--keep-every", 4)
     exports = {step: hashlib.sha256(export_reference(workload, 1, step, directory / "step.raw")).hexdigest()
                for step in range(1, STEP_COUNT + 1)}
     lines = run_nudge("reference", workload, *options).stdout.splitlines()
@@ -46,7 +55,7 @@ def write_stored_run(version: str, directory: Path) -> None:
 
 
 @pytest.mark.parametrize("location", SAVED_STEPS)
-@pytest.mark.parametrize("version", ["0.1", "format-2"])
+@pytest.mark.parametrize("version", ["0.1", "format-2", "format-3"])
 def test_stored_run_is_read_whole(version: str, location: str, tmp_path: Path) -> None:
     with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:
         tar_file.extractall(tmp_path)
@@ -61,6 +70,17 @@ def test_stored_run_is_read_whole(version: str, location: str, tmp_path: Path) -
         assert hashlib.sha256(content).hexdigest() == expected["exports"][str(step)]
     error = run_nudge("export", *arguments, "--step", 1, "--output", tmp_path / "step.raw", expected_code=1).stderr
     assert "retention" in error
+
+
+@pytest.mark.parametrize("version", ["format-3"])
+def test_stored_archive_keeps_its_consumer_outcome_and_prune_rule(version: str, tmp_path: Path) -> None:
+    with tarfile.open(STORED_RUN_DIRECTORY / f"{version}.tar.xz") as tar_file:
+        tar_file.extractall(tmp_path)
+    arguments = ["--archive", tmp_path / "pruned_archive"]
+    assert run_nudge("list-steps", *arguments).stdout.splitlines() == ["4 archive", "5 archive"]
+    assert "all 2 saved steps are intact" in run_nudge("verify", *arguments).stdout
+    status = get_status(*arguments)
+    assert (status["state"], status["consumers"]) == ("finished", {"reader": STEP_COUNT})
 
 
 @pytest.mark.parametrize("version", ["0.1"])
