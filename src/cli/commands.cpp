@@ -142,9 +142,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--nodes", options.node_count, "Number of nodes")->check(require_integer(1, kMaxNodeCount));
   command.add_option("--workers", options.worker_count, "Worker threads per node")
       ->check(require_integer(1, kMaxWorkerCount));
-  command.add_option("--policy", options.policy, "Load balancing policy")
-      ->transform(CLI::Transformer({{"brokered", kDefaultPolicyName}}).description(""))
-      ->check(CLI::IsMember(list_policy_names()));
+  command.add_option("--policy", options.policy, "Load balancing policy")->check(CLI::IsMember(list_policy_names()));
   command.add_option("--keep-last", options.keep_last, "Keep the newest N steps; by default all steps are kept")
       ->check(require_integer(1));
   command.add_option("--keep-every", options.keep_every, "Keep every Mth step")

@@ -23,6 +23,11 @@ std::uint64_t parse_count_setting(const SettingMap& values, const std::string& n
 
 std::string format_count_setting(std::uint64_t count) { return count == 0 ? "" : std::to_string(count); }
 
+/// Translates the values that only earlier versions stored.
+void upgrade_settings(SettingMap& values) {
+  if (get_setting(values, kPolicySetting) == "brokered") values[kPolicySetting] = "tiles";
+}
+
 }  // namespace
 
 SettingMap SettingsRequest::merge_values() const {
@@ -52,6 +57,7 @@ SettingMap read_stored_settings(const RunSettings& settings, const std::map<std:
   for (const auto& [key, value] : variables) {
     if (key.starts_with(kSettingVariablePrefix)) values[key.substr(std::strlen(kSettingVariablePrefix))] = value;
   }
+  upgrade_settings(values);
   return values;
 }
 
