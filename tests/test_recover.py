@@ -139,10 +139,9 @@ def suspend_first_node(cluster: LocalCluster) -> dict[str, int]:
     return {path.name: path.stat().st_mtime_ns for path in cluster.directory.glob("n00/control.stamp*")}
 
 
-@pytest.mark.parametrize("method", ["hard_links", pytest.param("with_times", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only change times reveal it, and they also follow `cp -al`"))])
-def test_run_does_not_recover_from_a_backup_with_the_newest_stamp(start_cluster: Callable[..., LocalCluster],
-                                                                  tmp_path: Path, method: str) -> None:
+def restore_backup_with_the_newest_stamp(start_cluster: Callable[..., LocalCluster], tmp_path: Path,
+                                         method: str) -> list[str]:
+    """Also deletes the other 2 directories. Returns the step lines that the run has printed."""
     cluster = start_cluster(3)
     backup = tmp_path / "backup"
 
@@ -158,9 +157,24 @@ def test_run_does_not_recover_from_a_backup_with_the_newest_stamp(start_cluster:
     wait_until(back_up_and_commit_under_one_stamp, "the backup has the newest stamp")
     cluster.kill_nodes(0, 1, 2)
     cluster.run.process.kill()
-    cluster.run.wait_for_exit(-signal.SIGKILL)
+    lines = cluster.run.wait_for_exit(-signal.SIGKILL)
     restore_only_directory(backup, cluster.directory, method)
+    return lines
+
+
+def test_run_does_not_recover_from_a_backup_with_the_newest_stamp(start_cluster: Callable[..., LocalCluster],
+                                                                  tmp_path: Path) -> None:
+    restore_backup_with_the_newest_stamp(start_cluster, tmp_path, "hard_links")
     expect_lost_quorum(start_cluster(3))
+
+
+def test_steps_that_three_faults_destroyed_get_the_same_digests(start_cluster: Callable[..., LocalCluster],
+                                                                tmp_path: Path) -> None:
+    """No disk has the last steps, and none shows that they existed. docs/guarantees.md excludes this case."""
+    lines = restore_backup_with_the_newest_stamp(start_cluster, tmp_path, "with_times")
+    cluster = start_cluster(3)
+    cluster.run.wait_for_lines(len(lines))
+    assert cluster.run.read_lines()[:len(lines)] == lines
 
 
 @pytest.mark.parametrize("method", RESTORE_METHODS[:-1])
