@@ -111,10 +111,37 @@ def test_prune_does_not_apply_the_rule_of_an_archive_backup(data_directory, tmp_
     assert list_verified_steps("--data-dir", data_directory, "--archive", archive) == [5, 10, 15, 20]
 
 
-@pytest.mark.xfail(strict=True, reason="a rule file of an archive does not record the archive in which it was written")
-def test_rule_of_an_archive_backup_hides_no_step(data_directory, tmp_path):
-    restore_from_pruned_archive_backup(data_directory, tmp_path / "archive")
-    assert list_verified_steps("--archive", tmp_path / "archive") == [5, 10, 15, 20]
+@pytest.mark.parametrize("is_legacy_file", [False, True])
+def test_rule_of_an_archive_backup_hides_no_step(data_directory, tmp_path, is_legacy_file):
+    archive = tmp_path / "archive"
+    restore_from_pruned_archive_backup(data_directory, archive)
+    if is_legacy_file:
+        next(archive.glob("pruned-*")).write_text("")
+    assert list_verified_steps("--archive", archive) == [5, 10, 15, 20]
+    # A resume from the archive alone copies the rules into the log and the later manifests.
+    run_to_step(tmp_path / "next", 25, "--archive", archive)
+    assert list_verified_steps("--archive", archive) == [5, 10, 15, 20, 25]
+
+
+def test_rule_of_an_archive_backup_hides_no_loss(data_directory, tmp_path):
+    archive = tmp_path / "archive"
+    restore_from_pruned_archive_backup(data_directory, archive)
+    shutil.rmtree(archive / "step-0000000015")
+    result = run_nudge("verify", "--archive", archive, expected_code=1)
+    assert "1 of 4 saved steps" in result.stderr and "step 15" in result.stderr
+
+
+def test_pruned_archive_stays_pruned_after_a_copy(data_directory, tmp_path):
+    run_to_step(data_directory, 20, "--archive", tmp_path / "archive", "--keep-last", 1, "--keep-every", 5)
+    backup = shutil.copytree(tmp_path / "archive", tmp_path / "backup")
+    run_nudge("prune", "--archive", tmp_path / "archive", "--keep-every", 10)
+    copy = shutil.copytree(tmp_path / "archive", tmp_path / "copy")
+    assert list_verified_steps("--archive", copy) == [10, 20]
+    # As after a `prune` that was interrupted between the steps 5 and 15.
+    shutil.copytree(backup / "step-0000000015", copy / "step-0000000015")
+    assert list_verified_steps("--archive", copy) == [10, 15, 20]
+    run_nudge("prune", "--archive", copy, "--keep-every", 10)
+    assert list_verified_steps("--archive", copy) == [10, 20]
 
 
 def test_backup_of_node_directories_is_pruned_without_the_original_archive(data_directory, tmp_path):

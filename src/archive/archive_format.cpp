@@ -21,19 +21,14 @@ constexpr std::array kArchivedVariablePrefixes{
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 
-/// Nothing if the manifest is corrupt or cannot be read. Throws Error if that of `last_step` cannot be read either,
-/// which indicates an outage and no damage.
-std::optional<ArchiveManifest> read_manifest_if_intact(Disk& archive, Step step, Step last_step) {
-  // The second attempt follows a successful read, so an outage that has just ended does not count as damage.
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    try {
-      return read_manifest(archive, step);
-    } catch (const Error&) {
-      if (step == last_step) throw;
-      static_cast<void>(archive.read_blocking(format_manifest_name(last_step), 0, 1));
-    }
-  }
-  return std::nullopt;
+/// Nothing if the manifest is corrupt or missing. Throws Error if the read fails, or if that of `last_step` is missing
+/// too, which indicates an outage and no damage.
+std::optional<ArchiveManifest> read_manifest_unless_damaged(Disk& archive, Step step, Step last_step) {
+  if (step == last_step) return read_manifest(archive, step);
+  if (std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, step)) return manifest;
+  static_cast<void>(archive.read_blocking(format_manifest_name(last_step), 0, 1));
+  // This attempt follows a successful read, so an outage that has just ended does not count as damage.
+  return read_manifest_if_intact(archive, step);
 }
 
 }  // namespace
@@ -88,6 +83,14 @@ ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file
   }
 }
 
+std::optional<ArchiveManifest> decode_manifest_if_intact(const Buffer& file) {
+  try {
+    return decode_manifest("", file);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps, Step final_step) {
   Variables selected{{kArchiveVariable, format_inherited_state(variables, kept_steps)},
                      {kFinalStepVariable, std::to_string(final_step.value)}};
@@ -126,6 +129,11 @@ std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const Pat
 ArchiveManifest read_manifest(Disk& archive, Step step) {
   const std::string name = format_manifest_name(step);
   return decode_manifest(name, archive.read_blocking(name, 0, kMaxManifestBytes));
+}
+
+std::optional<ArchiveManifest> read_manifest_if_intact(Disk& archive, Step step) {
+  return decode_manifest_if_intact(
+      archive.read_if_present(format_manifest_name(step), 0, kMaxManifestBytes).value_or(Buffer{}));
 }
 
 std::optional<Step> parse_manifest_name(const std::string& name) {
@@ -170,7 +178,7 @@ std::vector<CommitRecord> split_at_archived_steps(Disk& archive, const std::vect
   for (CommitRecord& commit : commits) {
     for (auto step = std::ranges::upper_bound(steps, commit.previous_step);
          step != steps.end() && *step < commit.step && !is_history_gap(commit); ++step) {
-      const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, *step, steps.back());
+      const std::optional<ArchiveManifest> manifest = read_manifest_unless_damaged(archive, *step, steps.back());
       if (!manifest || manifest->commits.empty() || manifest->commits.back().step != *step) continue;
       CommitRecord& prefix = split_commits.emplace_back(manifest->commits.back());
       prefix.previous_step = commit.previous_step;
@@ -186,7 +194,7 @@ std::vector<CommitRecord> split_at_archived_steps(Disk& archive, const std::vect
 std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps, Step first_step) {
   first_step = std::max(first_step, Step{1});
   for (auto step = std::ranges::lower_bound(steps, first_step); step != steps.end(); ++step) {
-    std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, *step, steps.back());
+    std::optional<ArchiveManifest> manifest = read_manifest_unless_damaged(archive, *step, steps.back());
     if (!manifest) continue;
     std::vector<CommitRecord>& commits = manifest->commits;
     const auto is_earlier = [&](const CommitRecord& commit) { return commit.step < first_step; };
@@ -206,12 +214,12 @@ Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps)
   Variables variables;
   StepSet kept_steps;
   for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    try {
-      variables = read_manifest(archive, *step).variables;
+    // The manifest was listed, so even its absence is an outage. An older one may have other settings.
+    const Buffer file = archive.read_blocking(format_manifest_name(*step), 0, kMaxManifestBytes);
+    if (std::optional<ArchiveManifest> manifest = decode_manifest_if_intact(file)) {
+      variables = std::move(manifest->variables);
       kept_steps = parse_archive_state(variables).kept_steps;
       break;
-    } catch (const Error&) {
-      continue;
     }
   }
   add_prune_variables(archive, variables);
@@ -221,12 +229,9 @@ Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps)
 }
 
 RunIdentity read_archive_identity(Disk& archive, Step step) {
-  try {
-    return read_manifest(archive, step).run_identity;
-  } catch (const Error&) {
-    return decode_manifest(kArchiveIdentityName, archive.read_blocking(kArchiveIdentityName, 0, kMaxManifestBytes))
-        .run_identity;
-  }
+  if (std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, step)) return manifest->run_identity;
+  return decode_manifest(kArchiveIdentityName, archive.read_blocking(kArchiveIdentityName, 0, kMaxManifestBytes))
+      .run_identity;
 }
 
 }  // namespace nudge

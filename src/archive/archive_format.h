@@ -49,6 +49,8 @@ inline constexpr const char* kMarkIdName = "mark.id";
 [[nodiscard]] BufferChain encode_manifest(const ArchiveManifest& manifest);
 /// Throws Error if `file` is corrupt or has a newer format.
 [[nodiscard]] ArchiveManifest decode_manifest(const std::string& file_name, const Buffer& file);
+/// Nothing if `file` is corrupt.
+[[nodiscard]] std::optional<ArchiveManifest> decode_manifest_if_intact(const Buffer& file);
 
 /// The variables that outlive the nodes' disks. `kept_steps` are those up to the manifest's step.
 [[nodiscard]] Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps,
@@ -62,9 +64,12 @@ void trim_commit(CommitRecord& commit, Step previous_step);
 /// The parts of `manifest` that may hold patches of `range`.
 [[nodiscard]] std::vector<SegmentFile> select_parts(const ArchiveManifest& manifest, const PatchRange& range);
 
-// The functions below block, and throw Error if a manifest is corrupt or missing.
+// The functions below block, and throw Error if a read fails, which proves neither corruption nor absence.
 
+/// Also throws if the manifest is corrupt or missing.
 [[nodiscard]] ArchiveManifest read_manifest(Disk& archive, Step step);
+/// Nothing if the manifest is corrupt or missing.
+[[nodiscard]] std::optional<ArchiveManifest> read_manifest_if_intact(Disk& archive, Step step);
 /// In ascending order.
 [[nodiscard]] std::vector<Step> list_archived_steps(Disk& archive);
 /// For ControlOptions::open_archive. Nothing if the archive has no step. `archive` must outlive the result.
@@ -77,7 +82,7 @@ void trim_commit(CommitRecord& commit, Step previous_step);
 /// The first result is a history gap if only damaged or missing manifests had that commit.
 [[nodiscard]] std::vector<CommitRecord> read_archived_commits(Disk& archive, const std::vector<Step>& steps,
                                                               Step first_step);
-/// Of the newest intact manifest of `steps`, with all `steps` among the kept steps of kArchiveVariable. Never throws.
+/// Of the newest intact manifest of `steps`, with all `steps` among the kept steps of kArchiveVariable.
 [[nodiscard]] Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps);
 /// From the manifest of `step`, or from the identity file if that manifest is corrupt.
 [[nodiscard]] RunIdentity read_archive_identity(Disk& archive, Step step);

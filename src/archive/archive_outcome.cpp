@@ -4,7 +4,6 @@
 
 #include "base/hash.h"
 #include "consensus/stored_settings.h"
-#include "storage/segment_index.h"
 
 namespace nudge {
 namespace {
@@ -24,7 +23,7 @@ BufferChain encode_archive_outcome(const RunIdentity& identity, const ArchiveOut
 }
 
 std::optional<ArchiveOutcome> read_archive_outcome(Disk& archive, const RunIdentity& identity, Step archived_step) {
-  const BufferChain file{read_or_return_empty(archive, kArchiveOutcomeName, 0, kMaxOutcomeFileBytes)};
+  const BufferChain file{archive.read_if_present(kArchiveOutcomeName, 0, kMaxOutcomeFileBytes).value_or(Buffer{})};
   std::uint32_t version = 0;
   ArchiveOutcome outcome;
   Hash128 checksum;

@@ -20,14 +20,6 @@ std::optional<ArchiveManifest> find_owner_unless_empty(Disk& archive) {
 
 }  // namespace
 
-std::optional<ArchiveManifest> decode_manifest_if_intact(const Buffer& file) {
-  try {
-    return decode_manifest("", file);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
 std::optional<ArchiveManifest> find_owner_manifest(Disk& archive) {
   const auto read_file = [&](const std::string& name) {
     return decode_manifest_if_intact(archive.read_blocking(name, 0, kMaxManifestBytes));

@@ -23,8 +23,6 @@ inline constexpr const char* kReplacementVariable = "is_replacement";
 [[nodiscard]] std::string describe_replacement_conflict(const Buffer& file, const ArchiveManifest& replacement);
 /// The error message for a nonempty `difference` from the functions of this file.
 [[nodiscard]] std::string describe_foreign_archive(const std::string& difference);
-/// Nothing if `file` is corrupt.
-[[nodiscard]] std::optional<ArchiveManifest> decode_manifest_if_intact(const Buffer& file);
 
 /// Blocking. The identity file if it is intact and has the origin, else the newest intact manifest, else an intact
 /// identity file without the origin. Throws Error after an I/O error.

@@ -186,7 +186,8 @@ Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, St
     if (!absl::ConsumePrefix(&name, kPositionFilePrefix)) continue;
     const bool is_tombstone = absl::ConsumeSuffix(&name, kTombstoneFileSuffix);
     if (!is_tombstone && !absl::ConsumeSuffix(&name, kPositionFileSuffix)) continue;
-    const Step step = decode_position(identity, read_or_return_empty(archive, file_name, 0, kPositionFileBytes));
+    const Step step =
+        decode_position(identity, archive.read_if_present(file_name, 0, kPositionFileBytes).value_or(Buffer{}));
     if (is_tombstone) {
       variables[kRemovedConsumerVariablePrefix + std::string(name)] = std::to_string(step.value);
     } else {

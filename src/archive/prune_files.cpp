@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "archive/archive_owner.h"
+#include "archive/archive_format.h"
 
 namespace nudge {
 namespace {
@@ -24,11 +24,53 @@ std::vector<FileInfo> list_prune_files(Disk& archive) {
   return archive.list_matching_files([](const std::string& name) { return name.starts_with(kPruneFilePrefix); });
 }
 
+/// The line that each `prune` appends to its file. A copy of the archive has another one.
+std::string format_owner_line(Disk& archive) {
+  return fmt::format("{} {}\n", archive.read_metadata(".").value_or(FileMetadata{}).inode,
+                     archive.get_canonical_path());
+}
+
+std::string read_prune_file(Disk& archive, const std::string& name) {
+  const Buffer file = archive.read_if_present(name, 0, kMaxManifestBytes).value_or(Buffer{});
+  return {reinterpret_cast<const char*>(file.data()), file.size()};
+}
+
+/// Nothing if the manifest is corrupt or missing. Otherwise tells for each of its parts whether the file exists.
+std::optional<std::vector<bool>> probe_parts(Disk& archive, Step step) {
+  const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(archive, step);
+  if (!manifest) return std::nullopt;
+  std::vector<bool> are_present;
+  for (const ArchivePart& part : manifest->parts)
+    are_present.push_back(!archive.read_if_present(part.file_name, 0, 1).value_or(Buffer{}).empty());
+  return are_present;
+}
+
+/// `prune` deletes in ascending order, so it has not applied `rule` to `archive` from the first complete step on.
+Step find_last_applied_step(Disk& archive, const PruneRule& rule) {
+  for (const std::string& name : archive.list_directory_names()) {
+    const std::optional<Step> step = parse_step_directory_name(name);
+    if (!step || !rule.deletes_step(*step)) continue;
+    const std::optional<std::vector<bool>> are_present = probe_parts(archive, *step);
+    if (are_present && std::ranges::count(*are_present, false) == 0) return *step - 1;
+  }
+  return rule.last_step;
+}
+
 }  // namespace
+
+Buffer extend_prune_file(Disk& archive, const PruneRule& rule) {
+  const std::string text = read_prune_file(archive, format_prune_file_name(rule)) + format_owner_line(archive);
+  return Buffer::copy_from(std::as_bytes(std::span(text)));
+}
 
 void add_prune_variables(Disk& archive, Variables& variables) {
   for (const FileInfo& file : list_prune_files(archive)) {
-    if (const auto rule = parse_limited_rule(file, variables)) variables.insert(format_prune_variable(*rule));
+    std::optional<PruneRule> rule = parse_limited_rule(file, variables);
+    if (!rule) continue;
+    // The file may come from a pruned backup, or the whole archive may have moved.
+    if (!("\n" + read_prune_file(archive, file.name)).ends_with("\n" + format_owner_line(archive)))
+      rule->last_step = find_last_applied_step(archive, *rule);
+    if (rule->last_step > Step{}) variables.insert(format_prune_variable(*rule));
   }
 }
 
@@ -38,11 +80,8 @@ bool is_deleted_by_prune(Disk& archive, Step step) {
     return rule && rule->deletes_step(step);
   };
   if (std::ranges::none_of(list_prune_files(archive), deletes_step)) return false;
-  const std::optional<ArchiveManifest> manifest =
-      decode_manifest_if_intact(read_or_return_empty(archive, format_manifest_name(step), 0, kMaxManifestBytes));
-  return manifest && std::ranges::all_of(manifest->parts, [&](const ArchivePart& part) {
-           return read_or_return_empty(archive, part.file_name, 0, 1).empty();
-         });
+  const std::optional<std::vector<bool>> are_present = probe_parts(archive, step);
+  return are_present && std::ranges::count(*are_present, true) == 0;
 }
 
 void limit_prune_files(Disk& archive, Step base_step, Variables& variables) {

@@ -5,7 +5,11 @@
 
 namespace nudge {
 
-/// Adds the rules of the files in `archive`, within the limits that `variables` has for them. Blocks.
+/// The contents with which `prune` replaces the file of `rule`. They name `archive`, and are longer than the former
+/// ones, which distinguishes this command from an earlier one that a rollback may have limited. Blocks.
+[[nodiscard]] Buffer extend_prune_file(Disk& archive, const PruneRule& rule);
+/// Adds the rules of the files in `archive`, within the limits that `variables` has for them. A file that was written
+/// in another directory hides no step that is complete in this one. Blocks.
 void add_prune_variables(Disk& archive, Variables& variables);
 /// True if the rule of a file in `archive` deletes `step`, and its manifest remains without any part. Only after a
 /// rollback does that apply to the newest step. Blocks.

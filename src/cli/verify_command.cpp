@@ -22,19 +22,24 @@ void bind_options(CLI::App& command, VerifyOptions& options) {
   command.require_option();
 }
 
-/// Prints one line.
-void print_verification(Step step, const char* location, const StepVerification& result, std::uint32_t required_count) {
+/// Prints one line. With `has_failed_read`, a copy that counts as corrupt or lost may be intact.
+void print_verification(Step step, const char* location, const StepVerification& result, std::uint32_t required_count,
+                        bool has_failed_read) {
+  const char* prefix = has_failed_read ? "unreadable or " : "";
   std::string problems;
   if (result.min_copies < required_count) problems += fmt::format(", expected {}", required_count);
-  if (result.corrupt_copy_count > 0) problems += fmt::format(", {} corrupt record copies", result.corrupt_copy_count);
-  if (!result.loss.empty()) problems += fmt::format(", lost: {}", result.loss);
+  if (result.corrupt_copy_count > 0)
+    problems += fmt::format(", {} {}corrupt record copies", result.corrupt_copy_count, prefix);
+  if (!result.loss.empty()) problems += fmt::format(", {}lost: {}", prefix, result.loss);
   fmt::print("step {}: {} copies {}{}\n", step, result.min_copies, location, problems);
 }
 
 /// The copies of one committed step. A result is absent if the step is not saved in that location.
 struct CommitVerification {
   CommitVerification(StoredCluster& stored, const CommitRecord& commit)
-      : on_nodes(stored.verify_on_nodes(commit)), in_archive(stored.verify_in_archive(commit)) {}
+      : on_nodes(stored.verify_on_nodes(commit)),
+        in_archive(stored.verify_in_archive(commit)),
+        read_error(stored.get_read_error()) {}
 
   [[nodiscard]] bool is_intact() const {
     return (!on_nodes || (on_nodes->min_copies >= kReplicaCount && on_nodes->corrupt_copy_count == 0)) &&
@@ -43,6 +48,7 @@ struct CommitVerification {
 
   std::optional<StepVerification> on_nodes;
   std::optional<StepVerification> in_archive;
+  std::string read_error;  ///< See StoredCluster::get_read_error.
 };
 
 using VerifiedCommits = std::vector<std::pair<CommitRecord, CommitVerification>>;
@@ -110,6 +116,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
   std::set<Step> saved_steps = damaged_steps;
   std::set<Step> readable_steps;  // On the nodes, from which alone a cluster repairs.
   std::set<Step> archived_steps;
+  std::string read_error;
   const auto count_step = [&](Step step, bool is_intact) {
     saved_steps.insert(step);
     if (!is_intact) damaged_steps.insert(step);
@@ -119,9 +126,10 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
       fmt::print("step {}: {}\n", commit.step, describe_history_gap(commit));
       count_step(commit.step, false);
     }
-    const auto& [on_nodes, in_archive] = result;
-    if (on_nodes) print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount);
-    if (in_archive) print_verification(commit.step, "in the archive", *in_archive, 1);
+    const auto& [on_nodes, in_archive, result_error] = result;
+    if (read_error.empty()) read_error = result_error;
+    if (on_nodes) print_verification(commit.step, "on nodes", *on_nodes, kReplicaCount, !result_error.empty());
+    if (in_archive) print_verification(commit.step, "in the archive", *in_archive, 1, !result_error.empty());
     if (on_nodes && on_nodes->min_copies > 0) readable_steps.insert(commit.step);
     if (in_archive && in_archive->min_copies > 0) archived_steps.insert(commit.step);
     if (on_nodes || in_archive) count_step(commit.step, result.is_intact());
@@ -151,13 +159,20 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
       // A damaged manifest holds the commits up to its own step only.
       const auto damaged_step = std::ranges::lower_bound(stored.get_archived_steps(), next_step);
       if (damaged_step == stored.get_archived_steps().end()) throw;
-      fmt::print("step {}: 0 copies in the archive, lost: {}\n", *damaged_step, error.what());
+      if (read_error.empty()) read_error = stored.get_read_error();
+      print_verification(*damaged_step, "in the archive", {.loss = error.what()}, 0, !read_error.empty());
       count_step(*damaged_step, false);
       next_step = *damaged_step + 1;
     }
   }
   report_deferred_results();
   const std::size_t saved_count = saved_steps.size();
+  if (!damaged_steps.empty() && !read_error.empty()) {
+    throw_error(
+        "{} of {} saved steps have unreadable, corrupt or missing copies: {}. That proves no loss, because a read "
+        "failed: {}",
+        damaged_steps.size(), saved_count, StepSet(damaged_steps).format_steps(), read_error);
+  }
   if (!damaged_steps.empty()) {
     throw_error("{} of {} saved steps have corrupt or missing copies: {}{}", damaged_steps.size(), saved_count,
                 StepSet(damaged_steps).format_steps(), describe_repair(damaged_steps, readable_steps, archived_steps));

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <system_error>
@@ -30,10 +29,15 @@ std::uint64_t read_inode(const std::filesystem::path& path) {
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
+/// Throws nlohmann::json::exception if the file is missing or malformed, and Error if it cannot be read.
+nlohmann::json read_json_file(const std::filesystem::path& path) {
+  return nlohmann::json::parse(read_text_if_present(path).value_or(""));
+}
+
 /// True if the file is a hard link to that of another directory, or a copy of it.
 bool names_other_directory(const std::filesystem::path& directory) {
   try {
-    const auto inode = nlohmann::json::parse(std::ifstream(directory / kFileName)).at("directory_inode");
+    const auto inode = read_json_file(directory / kFileName).at("directory_inode");
     return inode != read_inode(directory);
   } catch (const nlohmann::json::exception&) {
     return false;
@@ -123,7 +127,7 @@ void EndpointFile::finish_start() {
 
 Endpoints read_endpoints(const std::filesystem::path& directory) {
   try {
-    const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kFileName));
+    const nlohmann::json content = read_json_file(directory / kFileName);
     return {content.at("addresses").get<std::vector<Address>>(), content.at("secret_file").get<std::string>(),
             content.value("is_starting", 0) != 0};
   } catch (const nlohmann::json::exception&) {
@@ -133,7 +137,7 @@ Endpoints read_endpoints(const std::filesystem::path& directory) {
 
 std::vector<Address> read_local_node_addresses(const std::filesystem::path& directory) {
   try {
-    const nlohmann::json content = nlohmann::json::parse(std::ifstream(directory / kClusterFileName));
+    const nlohmann::json content = read_json_file(directory / kClusterFileName);
     std::vector<Address> addresses;
     for (const nlohmann::json& node : content.at("nodes")) addresses.push_back(node.at("address").get<Address>());
     return addresses;
@@ -165,12 +169,17 @@ std::vector<std::filesystem::path> expand_directories(const std::vector<std::fil
     std::filesystem::directory_iterator entries(directory, error);
     if (error) throw_error("cannot read the directory {}: {}", directory.string(), error.message());
     paths.insert(std::filesystem::canonical(directory));
-    const bool is_archive = std::filesystem::exists(directory / kArchiveIdentityName, error);
+    const bool is_archive = std::filesystem::exists(directory / kArchiveIdentityName);
     for (const std::filesystem::directory_entry& entry : entries) {
       if (is_archive && parse_step_directory_name(entry.path().filename().string())) continue;
-      if (!entry.is_directory(error) || access(entry.path().c_str(), R_OK | X_OK) != 0) continue;
-      const std::filesystem::path path = std::filesystem::canonical(entry.path(), error);
-      if (!error) paths.insert(path);
+      error = capture_error([&] {
+        if (!entry.is_directory()) return;
+        check_system_call(access(entry.path().c_str(), R_OK | X_OK));
+        paths.insert(std::filesystem::canonical(entry.path()));
+      });
+      // The disk of one node may have failed, and the others have its steps. Only root may read lost+found.
+      if (error && !proves_absence(error) && error != std::errc::permission_denied)
+        print_to_stderr("warning: skipping {}, which cannot be read: {}\n", entry.path().string(), error.message());
     }
   }
   return {paths.begin(), paths.end()};

@@ -73,8 +73,7 @@ void create_secret_file(const std::filesystem::path& path) {
 }
 
 bool is_original_directory(const std::filesystem::path& directory) {
-  std::ifstream owner_file(directory / kSecretOwnerFileName);
-  return std::string(std::istreambuf_iterator(owner_file), {}) == identify_directory(directory);
+  return read_text_if_present(directory / kSecretOwnerFileName) == identify_directory(directory);
 }
 
 bool is_copied_directory(const std::filesystem::path& directory) {

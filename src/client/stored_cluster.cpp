@@ -1,6 +1,7 @@
 #include "client/stored_cluster.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "archive/archive_owner.h"
@@ -129,7 +130,10 @@ StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& ide
 }
 
 void StoredCluster::add_directory(const std::filesystem::path& directory) {
-  Disk& disk = *disks_.emplace_back(open_directory_read_only(directory));
+  Disk& disk =
+      *disks_.emplace_back(open_directory_read_only(directory, [read_error = read_error_](const std::string& message) {
+        if (read_error->empty()) *read_error = message;
+      }));
   if (std::vector<Step> steps = list_archived_steps(disk); !steps.empty()) {
     if (archive_ != nullptr) throw_error("{} is a second archive: give one at a time", directory.string());
     archive_ = &disk;
@@ -259,11 +263,16 @@ void StoredCluster::read_step(const CommitRecord& commit, const std::function<vo
   };
   std::optional<DeletionDetector> detector;
   for (std::unique_ptr<StoredCluster> current;;) {
+    StoredCluster& source = current ? *current : *this;
     try {
-      return (current ? *current : *this).open_combined_reader().read_step(commit, consume_new_record, selection);
-    } catch (const Error&) {
+      return source.open_combined_reader().read_step(commit, consume_new_record, selection);
+    } catch (const Error& error) {
+      if (is_consuming) throw;
       // The step may have been dropped during the read, or its segments compacted.
-      if (is_consuming || (detector && !detector->needs_reread())) throw;
+      if (detector && !detector->needs_reread()) {
+        if (source.get_read_error().empty()) throw;
+        throw_error("{}. That proves no loss, because a read failed: {}", error.what(), source.get_read_error());
+      }
       if (!detector) detector.emplace(directories_);
       current = std::make_unique<StoredCluster>(directories_);
       if (!current->has_run() || commit.step > current->get_run().committed_step) throw;
@@ -319,6 +328,8 @@ StoredCopyCount StoredCluster::count_listed_copies() {
   } catch (const Error& error) {
     return {std::nullopt, {fmt::format("the copies cannot be counted: {}", error.what())}};
   }
+  if ((commit_copy_count < kReplicaCount || count.min_copies < kReplicaCount) && !read_error_->empty())
+    return {std::nullopt, {"the copies cannot be counted: " + *read_error_}};
   if (commit_copy_count < count.min_copies) {
     return {commit_copy_count,
             {fmt::format("the commit record of step {} is in {} of the given directories. A resume restores 3 copies",
@@ -408,19 +419,18 @@ std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count) 
   std::set<Step> steps;
   for (const AbsentStep& absent : list_absent_steps()) steps.insert(absent.step);
   const RetentionState retention = parse_retention_state(get_run().variables);
+  const auto is_complete = [this](const ArchivePart& part) {
+    const std::filesystem::path path = archive_directory_ / part.file_name;
+    std::error_code error;
+    const std::uint64_t size_bytes = file_size(path, error);
+    if (error && !proves_absence(error)) throw_error("cannot read the size of {}: {}", path.string(), error.message());
+    return !error && size_bytes >= part.get_size_bytes();
+  };
   for (const Step step : archived_steps_) {
     if (retention.is_pruned(step)) continue;
-    try {
-      const std::vector<ArchivePart> parts = read_manifest(*archive_, step).parts;
-      const bool is_complete = std::ranges::all_of(
-          std::span(parts).first(std::min(parts.size(), max_part_count)), [this](const ArchivePart& part) {
-            std::error_code error;
-            return file_size(archive_directory_ / part.file_name, error) >= part.get_size_bytes() && !error;
-          });
-      if (!is_complete) steps.insert(step);
-    } catch (const Error&) {
+    const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(*archive_, step);
+    if (!manifest || !std::ranges::all_of(manifest->parts | std::views::take(max_part_count), is_complete))
       steps.insert(step);
-    }
   }
   return steps;
 }
@@ -431,7 +441,12 @@ std::vector<std::string> StoredCluster::list_archive_warnings() const {
   if (!has_archive() && std::ranges::none_of(directories_, is_empty)) {
     return nudge::list_archive_warnings(logged_archive_state_);
   }
-  const std::set<Step> steps = list_unarchived_steps(kMaxStatusPartCount);
+  std::set<Step> steps;
+  try {
+    steps = list_unarchived_steps(kMaxStatusPartCount);
+  } catch (const Error& error) {
+    return {fmt::format("the archive cannot be checked: {}", error.what())};
+  }
   ArchiveState state;
   StepSet steps_on_nodes;
   for (const Step step : steps) (is_saved_on_nodes(step) ? steps_on_nodes : state.lost_steps).append_step(step);
@@ -474,8 +489,11 @@ std::filesystem::path get_archive_directory(const Variables& variables) {
 
 std::optional<std::filesystem::path> find_run_archive(const Variables& variables, const RunIdentity& identity) {
   std::filesystem::path directory = get_archive_directory(variables);
+  if (directory.empty()) return std::nullopt;
   std::error_code error;
-  if (directory.empty() || !std::filesystem::exists(directory / kArchiveIdentityName, error)) return std::nullopt;
+  const bool has_identity = std::filesystem::exists(directory / kArchiveIdentityName, error);
+  if (error) throw_error("cannot read the run's archive {}: {}", directory.string(), error.message());
+  if (!has_identity) return std::nullopt;
   const RunKey key = create_run_key(identity, variables);
   if (!describe_owner_difference(*open_directory_read_only(directory), key).empty()) return std::nullopt;
   return directory;

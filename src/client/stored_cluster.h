@@ -88,6 +88,10 @@ class StoredCluster {
   [[nodiscard]] std::vector<std::string> list_archive_warnings() const;
   [[nodiscard]] std::vector<std::string> list_corrupt_control_files() const;
 
+  /// The message of the first read that has failed, or empty. If there is one, a copy that the methods above have not
+  /// counted may be intact.
+  [[nodiscard]] const std::string& get_read_error() const { return *read_error_; }
+
  private:
   struct ArchiveEnd {
     RunStatus status;
@@ -103,6 +107,7 @@ class StoredCluster {
   [[nodiscard]] std::uint32_t count_commit_copies(Step step, std::uint32_t max_count);
 
   std::vector<std::filesystem::path> directories_;
+  std::shared_ptr<std::string> read_error_ = std::make_shared<std::string>();  ///< Shared with disks_.
   std::vector<std::unique_ptr<Disk>> disks_;
   std::vector<Disk*> node_disks_;
   std::vector<std::filesystem::path> node_directories_;  ///< Parallel to node_disks_.

@@ -9,6 +9,7 @@ namespace nudge {
 
 DirectoryStamp::DirectoryStamp(Disk& disk, std::string name) : disk_(disk), name_(std::move(name)) {
   const std::optional<FileMetadata> directory = disk.read_metadata(".");
+  has_metadata_ = directory.has_value();
   if (!directory) return;
   const char* covered_name = name_ == kLogStampName ? kControlLogFileName : kLabelFileName;
   if (disk.read_metadata(covered_name).value_or(FileMetadata{}).is_superseded) provenance_ = Provenance::kOverwritten;
@@ -42,11 +43,16 @@ std::optional<DirectoryStamp::Contents> DirectoryStamp::read_current_contents(st
 }
 
 void DirectoryStamp::write_stamp(const LogPosition& position, Disk::WriteCallback callback) {
-  if (!disk_.read_metadata(".")) return callback({});
+  if (!has_metadata_) return callback({});
   const std::uint8_t index = contents_ && contents_->anchor_index == 0 ? 1 : 0;
   const auto write_contents = [this, index, position, callback = std::move(callback)](std::error_code anchor_error) {
     if (anchor_error) return callback(anchor_error);
-    const std::optional<Contents> contents = read_current_contents(index, position);
+    std::optional<Contents> contents;
+    try {
+      contents = read_current_contents(index, position);
+    } catch (const Error&) {
+      contents.reset();
+    }
     if (!contents) return callback(std::make_error_code(std::errc::io_error));
     disk_.replace(name_, {encode_file_header(), frame_record(encode(*contents))},
                   [this, index, contents, callback](std::error_code error) {

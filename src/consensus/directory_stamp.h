@@ -52,6 +52,7 @@ class DirectoryStamp {
 
   Disk& disk_;
   std::string name_;
+  bool has_metadata_ = false;
   std::optional<Contents> contents_;
   Provenance provenance_ = Provenance::kOriginal;
 };

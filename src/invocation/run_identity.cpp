@@ -54,7 +54,11 @@ bool is_file_parameter(const std::string& name, const std::string& value) {
   double number = 0;
   if (name.starts_with("amr.") || value == "true" || value == "false" || absl::SimpleAtod(value, &number)) return false;
   std::error_code error;
-  return std::filesystem::is_regular_file(value, error);
+  const bool is_file = std::filesystem::is_regular_file(value, error);
+  // The application cannot read an input in a directory without permission either.
+  if (error && !proves_absence(error) && error != std::errc::permission_denied)
+    throw_error("cannot tell whether {} = \"{}\" names an input file: {}", name, value, error.message());
+  return is_file;
 }
 
 std::string describe_named_file(const std::string& name, const std::string& value) {
@@ -107,7 +111,7 @@ std::string describe_input_file_difference(const RunIdentity& identity,
 }
 
 void check_input_files(const std::filesystem::path& directory) {
-  if (std::error_code error; !std::filesystem::is_directory(directory, error)) return;
+  if (!std::filesystem::is_directory(directory)) return;
   const StoredCluster stored({directory});
   if (!stored.has_run()) return;
   const std::string difference = describe_input_file_difference(stored.get_run().identity, stored.get_run().variables);

@@ -55,7 +55,7 @@ void initialize_settings(RunOptions& options, std::vector<std::string> consumers
 }
 
 void keep_stored_settings(const std::filesystem::path& directory, RunOptions& options) {
-  if (std::error_code error; options.settings.is_resume || !std::filesystem::is_directory(directory, error)) return;
+  if (options.settings.is_resume || !std::filesystem::is_directory(directory)) return;
   const StoredCluster stored({directory});
   if (!stored.has_run()) return;
   const StoredRun& run = stored.get_run();

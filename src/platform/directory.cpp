@@ -147,6 +147,15 @@ Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, 
   return read_open_file(FileHandle(path, O_RDONLY), offset, size_bytes);
 }
 
+std::optional<std::string> read_text_if_present(const std::filesystem::path& path) {
+  Buffer contents;
+  const std::error_code error =
+      capture_error([&] { contents = read_file_range(path, 0, std::filesystem::file_size(path)); });
+  if (proves_absence(error)) return std::nullopt;
+  if (error) throw_error("cannot read {}: {}", path.string(), error.message());
+  return std::string(reinterpret_cast<const char*>(contents.data()), contents.size());
+}
+
 Buffer SequentialReader::read_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes) {
   // Any other read resolves the path again, as the file may have been deleted or replaced.
   const bool continues_last_read = path == path_ && offset > 0 && offset >= begin_offset_ && offset <= end_offset_ &&

@@ -37,6 +37,9 @@ class FileHandle {
   int descriptor_ = -1;
 };
 
+/// The contents of a small file, or nothing if it is missing. Throws Error if it cannot be read.
+[[nodiscard]] std::optional<std::string> read_text_if_present(const std::filesystem::path& path);
+
 /// Throws std::system_error with errno if `result` is negative.
 long check_system_call(long result);
 /// Returns the code of the std::system_error that `function` throws, if any.

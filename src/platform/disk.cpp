@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 
 #include <cerrno>
-
-#include "base/check.h"
+#include <set>
 
 namespace nudge {
 
@@ -33,6 +32,12 @@ DiskErrorKind classify_disk_error(std::error_code error) {
   }
 }
 
+bool proves_absence(std::error_code error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory ||
+         error == std::errc::is_a_directory || error == std::errc::too_many_symbolic_link_levels ||
+         error == std::errc::filename_too_long;
+}
+
 std::vector<FileInfo> Disk::list_matching_files(const NameFilter& is_selected) {
   std::vector<FileInfo> files = list_files();
   std::erase_if(files, [&](const FileInfo& file) { return !is_selected(file.name); });
@@ -43,6 +48,22 @@ std::vector<std::string> Disk::list_file_names() {
   std::vector<std::string> names;
   for (FileInfo& file : list_files()) names.push_back(std::move(file.name));
   return names;
+}
+
+std::vector<std::string> Disk::list_directory_names() {
+  std::set<std::string> names;
+  for (const std::string& name : list_file_names()) {
+    if (const std::size_t end = name.find('/'); end != std::string::npos) names.insert(name.substr(0, end));
+  }
+  return {names.begin(), names.end()};
+}
+
+std::optional<Buffer> Disk::read_if_present(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  try {
+    return read_blocking(name, offset, size);
+  } catch (const MissingFileError&) {
+    return std::nullopt;
+  }
 }
 
 void Disk::read_entry_names(const ReadCallback& callback) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/check.h"
 
 namespace nudge {
 
@@ -29,6 +30,15 @@ enum class DiskErrorKind : std::uint8_t {
   kDevice,            ///< Any other error. A later read may succeed.
 };
 [[nodiscard]] DiskErrorKind classify_disk_error(std::error_code error);
+
+/// True if `error`, of a call on a path, proves that it names no file. Any other error proves nothing.
+[[nodiscard]] bool proves_absence(std::error_code error);
+
+/// The only error of a blocking read that a caller may take for absence.
+class MissingFileError : public Error {
+ public:
+  using Error::Error;
+};
 
 /// Ends the names of the files that no later process needs.
 inline constexpr const char* kScratchExtension = ".nudge-scratch";
@@ -75,12 +85,20 @@ class Disk {
   [[nodiscard]] virtual std::vector<FileInfo> list_matching_files(const NameFilter& is_selected);
   /// As list_files, without the sizes.
   [[nodiscard]] virtual std::vector<std::string> list_file_names();
-  /// Blocking, for start-up and offline tools. Returns fewer bytes at the end of the file. Throws Error.
+  /// Blocking. The subdirectories, sorted by name. It may omit empty ones.
+  [[nodiscard]] virtual std::vector<std::string> list_directory_names();
+  /// Blocking, for start-up and offline tools. Returns fewer bytes at the end of the file. Throws MissingFileError, or
+  /// another Error if the read fails.
   [[nodiscard]] virtual Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
+  /// As read_blocking, but returns nothing if the file is missing.
+  [[nodiscard]] std::optional<Buffer> read_if_present(const std::string& name, std::uint64_t offset,
+                                                      std::uint64_t size);
 
   /// Blocking. True if the file is known to be a copy of one that `replace` wrote, as after a restore from a backup.
+  /// Throws Error if the query fails.
   [[nodiscard]] virtual bool is_copy(const std::string& /*name*/) { return false; }
-  /// Blocking. The name "." is the directory. Nothing after an error, or if this disk has no metadata.
+  /// Blocking. The name "." is the directory. Nothing if the file is missing, or if this disk has no metadata.
+  /// Throws Error if the query fails.
   [[nodiscard]] virtual std::optional<FileMetadata> read_metadata(const std::string& /*name*/) { return std::nullopt; }
 
   /// Blocking. Empty if the directory has no path.

@@ -19,9 +19,10 @@ void mark_file_as_original(int descriptor);
 void mark_file_as_superseded(int descriptor);
 
 /// True if the file was never marked, or has the mark of another. False if it is missing or the file system can't tell.
+/// Throws Error if a query fails.
 [[nodiscard]] bool is_copied_file(const std::filesystem::path& path);
 
-/// Nothing after an error.
+/// Nothing if the file is missing. Throws Error if a query fails.
 [[nodiscard]] std::optional<FileMetadata> read_file_metadata(const std::filesystem::path& path);
 
 }  // namespace nudge

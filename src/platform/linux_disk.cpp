@@ -21,19 +21,11 @@ namespace fs = std::filesystem;
 
 /// For the archive's queued operations when its Disk is destroyed.
 constexpr Duration kArchiveStopTimeout = std::chrono::seconds(2);
-/// From file_size, for an entry that has just been deleted, a broken link, a directory or a special file.
-constexpr std::array kNoRegularFileErrors{std::errc::no_such_file_or_directory, std::errc::not_a_directory,
-                                          std::errc::too_many_symbolic_link_levels, std::errc::is_a_directory,
-                                          std::errc::not_supported};
-
-void check_metadata_error(const fs::path& path, std::error_code error) {
-  if (error && std::ranges::none_of(kNoRegularFileErrors, [&](std::errc code) { return error == code; }))
-    throw_error("cannot read the size of {}: {}", path.string(), error.message());
-}
 
 class ReadOnlyDisk : public Disk {
  public:
-  explicit ReadOnlyDisk(const fs::path& directory) : directory_(fs::absolute(directory)) {}
+  explicit ReadOnlyDisk(const fs::path& directory, ReadErrorHandler on_read_error = {})
+      : directory_(fs::absolute(directory)), on_read_error_(std::move(on_read_error)) {}
 
   std::vector<FileInfo> list_files() override {
     return list_matching_files([](const std::string&) { return true; });
@@ -51,33 +43,27 @@ class ReadOnlyDisk : public Disk {
     return files;
   }
 
-  std::vector<std::string> list_file_names() override {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (fs::directory_iterator entries(directory_, error); !error && entries != end(entries);
-         entries.increment(error)) {
-      // This needs no system call if the directory entry has the type.
-      std::error_code type_error;
-      if (entries->is_regular_file(type_error)) names.push_back(entries->path().filename());
-      check_metadata_error(entries->path(), type_error);
-    }
-    if (error && error != std::errc::no_such_file_or_directory) {
-      throw_error("cannot list {}: {}", directory_.string(), error.message());
-    }
-    std::ranges::sort(names);
-    return names;
-  }
+  std::vector<std::string> list_file_names() override { return list_names(fs::file_type::regular); }
+  std::vector<std::string> list_directory_names() override { return list_names(fs::file_type::directory); }
 
   Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     try {
       return read_file_range(directory_ / name, offset, size);
     } catch (const std::system_error& error) {
-      throw_error("cannot read {}: {}", (directory_ / name).string(), error.code().message());
+      const std::string message =
+          fmt::format("cannot read {}: {}", (directory_ / name).string(), error.code().message());
+      if (proves_absence(error.code())) throw MissingFileError(message);
+      fail_read(message);
     }
   }
 
   bool is_copy(const std::string& name) override { return is_copied_file(directory_ / name); }
-  std::string get_canonical_path() override { return fs::weakly_canonical(directory_); }
+  std::string get_canonical_path() override {
+    std::error_code error;
+    const fs::path path = fs::weakly_canonical(directory_, error);
+    if (error) throw_error("cannot resolve {}: {}", directory_.string(), error.message());
+    return path;
+  }
   std::optional<FileMetadata> read_metadata(const std::string& name) override {
     return read_file_metadata(directory_ / name);
   }
@@ -92,9 +78,39 @@ class ReadOnlyDisk : public Disk {
   [[nodiscard]] const fs::path& get_directory() const { return directory_; }
 
  private:
+  [[noreturn]] void fail_read(const std::string& message) const {
+    if (on_read_error_) on_read_error_(message);
+    throw Error(message);
+  }
+
+  /// Accepts an entry that has just been deleted, a broken link, a directory and a special file.
+  void check_metadata_error(const fs::path& path, std::error_code error) const {
+    if (error && !proves_absence(error) && error != std::errc::not_supported)
+      fail_read(fmt::format("cannot read the size of {}: {}", path.string(), error.message()));
+  }
+
+  [[nodiscard]] std::vector<std::string> list_names(fs::file_type type) const {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entries(directory_, error); !error && entries != end(entries);
+         entries.increment(error)) {
+      // These need no system call if the directory entry has the type.
+      std::error_code type_error;
+      if (type == fs::file_type::directory ? entries->is_directory(type_error) : entries->is_regular_file(type_error))
+        names.push_back(entries->path().filename());
+      check_metadata_error(entries->path(), type_error);
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      fail_read(fmt::format("cannot list {}: {}", directory_.string(), error.message()));
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
   void refuse_operation() const { throw_error("{} is open for blocking reads only", directory_.string()); }
 
   fs::path directory_;
+  ReadErrorHandler on_read_error_;
 };
 
 class LinuxDisk : public ReadOnlyDisk {
@@ -185,18 +201,20 @@ class ArchiveDisk final : public LinuxDisk {
       : LinuxDisk(loop, directory, std::nullopt), timeout_(timeout) {}
 
   std::vector<FileInfo> list_matching_files(const NameFilter& is_selected) override {
-    return call_unless_hung(get_directory(), [=, disk = ReadOnlyDisk(get_directory())]() mutable {
-      return disk.list_matching_files(is_selected);
-    });
+    return call_unless_hung(get_directory(), [=](Disk& disk) { return disk.list_matching_files(is_selected); });
   }
   std::vector<std::string> list_file_names() override {
-    return call_unless_hung(get_directory(),
-                            [disk = ReadOnlyDisk(get_directory())]() mutable { return disk.list_file_names(); });
+    return call_unless_hung(get_directory(), &Disk::list_file_names);
+  }
+  std::vector<std::string> list_directory_names() override {
+    return call_unless_hung(get_directory(), &Disk::list_directory_names);
+  }
+  std::string get_canonical_path() override { return call_unless_hung(get_directory(), &Disk::get_canonical_path); }
+  std::optional<FileMetadata> read_metadata(const std::string& name) override {
+    return call_unless_hung(get_directory() / name, [=](Disk& disk) { return disk.read_metadata(name); });
   }
   Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
-    return call_unless_hung(get_directory() / name, [=, disk = ReadOnlyDisk(get_directory())]() mutable {
-      return disk.read_blocking(name, offset, size);
-    });
+    return call_unless_hung(get_directory() / name, [=](Disk& disk) { return disk.read_blocking(name, offset, size); });
   }
 
  private:
@@ -207,17 +225,19 @@ class ArchiveDisk final : public LinuxDisk {
 
   /// Fails at once while an earlier call for `path` is unanswered, so that consecutive reads share one timeout.
   template <typename Function>
-  std::invoke_result_t<Function> call_unless_hung(const fs::path& path, Function function) {
+  std::invoke_result_t<Function, Disk&> call_unless_hung(const fs::path& path, Function function) {
     const TimePoint now = std::chrono::steady_clock::now();
     std::erase_if(calls_,
                   [&](const auto& entry) { return entry.second.token.expired() || entry.second.retry_time <= now; });
     auto token = std::make_shared<bool>();
     if (!calls_.emplace(path, BlockingCall{token, now + timeout_ + kArchiveTimeout}).second)
       throw_error("{} has not answered an earlier call for over {} s", path.string(), to_seconds(timeout_));
-    return call_with_timeout(path, timeout_, [function = std::move(function), token = std::move(token)]() mutable {
-      const auto scoped_token = std::move(token);
-      return function();
-    });
+    return call_with_timeout(
+        path, timeout_,
+        [function = std::move(function), token = std::move(token), disk = ReadOnlyDisk(get_directory())]() mutable {
+          const auto scoped_token = std::move(token);
+          return std::invoke(function, disk);
+        });
   }
 
   Duration timeout_;
@@ -266,11 +286,11 @@ std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const fs::path& di
   return std::make_unique<ArchiveDisk>(loop, directory, timeout);
 }
 
-std::unique_ptr<Disk> open_directory_read_only(const fs::path& directory) {
+std::unique_ptr<Disk> open_directory_read_only(const fs::path& directory, ReadErrorHandler on_read_error) {
   if (const std::error_code error = capture_error([&] { FileHandle(directory, O_RDONLY | O_DIRECTORY); })) {
     throw_error("cannot read the directory {}: {}", directory.string(), error.message());
   }
-  return std::make_unique<ReadOnlyDisk>(directory);
+  return std::make_unique<ReadOnlyDisk>(directory, std::move(on_read_error));
 }
 
 }  // namespace nudge

@@ -19,7 +19,11 @@ namespace nudge {
 [[nodiscard]] std::unique_ptr<Disk> open_archive_directory(EventLoop& loop, const std::filesystem::path& directory,
                                                            Duration timeout = kArchiveTimeout);
 
+using ReadErrorHandler = std::function<void(const std::string& message)>;
+
 /// For offline tools: only the blocking methods may be called. Throws Error if `directory` is not readable.
-[[nodiscard]] std::unique_ptr<Disk> open_directory_read_only(const std::filesystem::path& directory);
+/// `on_read_error` also gets the message of each read or listing that fails, unless the file is missing.
+[[nodiscard]] std::unique_ptr<Disk> open_directory_read_only(const std::filesystem::path& directory,
+                                                             ReadErrorHandler on_read_error = {});
 
 }  // namespace nudge

@@ -20,7 +20,7 @@ class VolumeReader : public Disk {
   }
   [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     const auto file = volume_.files.find(name);
-    if (file == volume_.files.end()) throw_error("cannot read {}: no such file", name);
+    if (file == volume_.files.end()) throw MissingFileError(fmt::format("cannot read {}: no such file", name));
     return file->second.read(offset, size);
   }
   [[nodiscard]] bool is_copy(const std::string& name) override {

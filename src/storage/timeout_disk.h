@@ -27,6 +27,7 @@ class TimeoutDisk final : public Disk {
     return disk_.list_matching_files(is_selected);
   }
   [[nodiscard]] std::vector<std::string> list_file_names() override { return disk_.list_file_names(); }
+  [[nodiscard]] std::vector<std::string> list_directory_names() override { return disk_.list_directory_names(); }
   [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return disk_.read_blocking(name, offset, size);
   }

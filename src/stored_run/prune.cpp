@@ -5,6 +5,7 @@
 #include "archive/archive_format.h"
 #include "archive/archive_owner.h"
 #include "archive/consumer_positions.h"
+#include "archive/prune_files.h"
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
@@ -59,11 +60,8 @@ void check_archive_owner(const std::filesystem::path& directory, const std::vect
 
 /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
 void write_archive_prune_file(const std::filesystem::path& directory, const PruneRule& rule) {
-  const std::string name = format_prune_file_name(rule);
-  // The size distinguishes this command from an earlier one with the same rule, which a rollback may have limited.
-  const std::string text(exists(directory / name) ? file_size(directory / name) + 1 : 0, '\n');
-  DirectoryWriter(directory, FileAccess::kShared)
-      .replace_file(name, {Buffer::copy_from(std::as_bytes(std::span(text)))});
+  const Buffer contents = extend_prune_file(*open_directory_read_only(directory), rule);
+  DirectoryWriter(directory, FileAccess::kShared).replace_file(format_prune_file_name(rule), {contents});
 }
 
 /// Ignores the archive's other rules, which may be from a pruned backup. The manifests stay, because they hold the

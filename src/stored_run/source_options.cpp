@@ -1,10 +1,11 @@
 #include "stored_run/source_options.h"
 
-#include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "client/cluster.h"
 #include "invocation/output.h"
+#include "platform/directory.h"
 
 namespace nudge {
 namespace {
@@ -26,7 +27,7 @@ bool contains_path(const std::filesystem::path& directory, const std::filesystem
 }
 
 std::optional<Variables> find_stored_variables(const std::filesystem::path& directory) {
-  if (std::error_code error; !std::filesystem::is_directory(directory, error)) return std::nullopt;
+  if (!std::filesystem::is_directory(directory)) return std::nullopt;
   const StoredCluster stored({directory});
   return stored.has_run() ? std::optional(stored.get_run().variables) : std::nullopt;
 }
@@ -99,7 +100,7 @@ void write_source_file(const std::filesystem::path& path, const SourceOptions& o
 
 std::vector<std::filesystem::path> read_source_file(const std::filesystem::path& path) {
   std::vector<std::filesystem::path> directories;
-  std::ifstream file(path);
+  std::istringstream file(read_text_if_present(path).value_or(""));
   for (std::string directory; std::getline(file, directory, '\0');) directories.emplace_back(directory);
   return directories;
 }
