@@ -180,6 +180,21 @@ TEST(LineBounds, ResultsStayWithinTheRangeOfTheSourceAcrossLevels) {
   }
 }
 
+TEST(LineBounds, LimitedSlopesConvergeBetweenVeryUnlikeBranches) {
+  TestMesh mesh(
+      2,
+      {.root_patches = {4, 2}, .patch_cells = 8, .max_level = 3, .boundaries = {Boundary::kPeriodic, Boundary::kWall}});
+  const Field u = mesh.add_field(get_zero, {.wall = [](const WallGhost& ghost) {
+                                   return ghost.is_upper ? ghost.mirror_value : 0.002 - ghost.mirror_value;
+                                 }});
+  const Field source = mesh.add_field([](const Point& point) { return get_noise(point) > 0.9 ? 1.001 : 0.001; });
+  const Field b = mesh.add_field(
+      [](const Point& point) { return std::pow(point[0] - 0.5, 2) + std::pow(point[1] - 0.4, 2) < 0.06 ? 1e-5 : 1; });
+  mesh.simulation.add_elliptic_solve("solve", {.solution = u, .source = source, .b = {b}, .axes = {1}});
+  ASSERT_EQ(mesh.get_error_message(), "");
+  EXPECT_GT(measure_value_range(mesh, u).first, 0);
+}
+
 /// The distance of three mass fractions from those that are positive and have the sum 1.
 double measure_fraction_error(std::span<const double> fractions) {
   return std::max(-std::ranges::min(fractions), std::abs(fractions[0] + fractions[1] + fractions[2] - 1));

@@ -11,7 +11,11 @@
 namespace nudge::mesh {
 namespace {
 
-constexpr int kMaxInterpolationPassCount = 200;
+constexpr int kMaxInterpolationPassCount = 450;
+/// A limited slope can double a one-sided difference. Between very unlike branches the passes then hardly contract. So
+/// from these passes on, the slopes are only bounded, and then 0. Both keep the range of the inputs.
+constexpr int kFirstBoundedPass = 200;
+constexpr int kFirstConstantPass = 400;
 constexpr double kInterpolationTolerance = 1e-13;
 constexpr double kMaxUncorrectedRoundingError = 1e-10;
 constexpr double kMaxStallTolerance = 1e-5;
@@ -152,7 +156,7 @@ class LineSystem {
         change = correct_solution(terms, values);
       }
       if (rotation_) rotation_->write_solution(terms, 1, values);
-      std::vector<double> next_terms = compute_interpolation_terms(values);
+      std::vector<double> next_terms = compute_interpolation_terms(values, pass);
       double magnitude = 0;
       for (std::size_t index = 0; index < terms.size(); ++index) {
         change = std::max(change, std::abs(next_terms[index] - terms[index]));
@@ -206,7 +210,7 @@ class LineSystem {
       for_each_residual_term({}, changes, [&](std::size_t cell, double term) { values[cell] += term; });
       elimination_.substitute_values(values);
       if (rotation_) rotation_->write_solution(changes, 0, values);
-      const std::vector<double> responses = compute_interpolation_terms(values);
+      const std::vector<double> responses = compute_interpolation_terms(values, 0);
       std::vector<double> result(terms.size());
       for_each_face([&](std::size_t index) { result[index] = changes[index] - responses[index]; });
       return result;
@@ -324,11 +328,12 @@ class LineSystem {
     });
   }
 
-  [[nodiscard]] std::vector<double> compute_interpolation_terms(std::span<const double> values) const {
+  [[nodiscard]] std::vector<double> compute_interpolation_terms(std::span<const double> values, int pass) const {
     std::vector<double> terms(branch_faces_.size());
     if (scheme_.interpolation == LineInterpolation::kConstant) return terms;
-    const SlopeLimiter limiter =
-        scheme_.interpolation == LineInterpolation::kMonotone ? SlopeLimiter::kMonotonizedCentral : SlopeLimiter::kNone;
+    const SlopeLimiter limiter = scheme_.interpolation == LineInterpolation::kMonotone && pass < kFirstBoundedPass
+                                     ? SlopeLimiter::kMonotonizedCentral
+                                     : SlopeLimiter::kNone;
     std::vector<double> limited_terms(bounds_ ? terms.size() : 0);
     std::span<double> remaining = terms, remaining_limited = limited_terms;
     for (const GatheredLink& entry : links_) {
@@ -336,7 +341,7 @@ class LineSystem {
       const PatchInterface interface(grid_, refined_axes_, entry.link);
       const ConstArray side = view_side(entry, values);
       interface.add_interpolation_terms(side, take_prefix(remaining, interface.count_faces()));
-      if (bounds_)
+      if (bounds_ && pass < kFirstConstantPass)
         interface.add_limited_terms(side, *bounds_, limiter, take_prefix(remaining_limited, interface.count_faces()));
     }
     for (std::size_t index = 0; index < limited_terms.size(); ++index) {

@@ -17,11 +17,15 @@ fine neighbors. It is now their weighted mean, with any `Weighting`. Refusing th
 ## The range of the inputs
 
 **Problem.** The slope between coarse lines was unlimited. In 600 random elliptic line solves with b from 1e-4 to 1e3, 128 left the
-range of the source, by up to 0.28. An axis sum extrapolated in the outermost cell of a tile, so a ramp that ends there overshot.
+range of the source, by up to 0.28. An axis sum extrapolated in the outermost cell of a tile, so a ramp that ends there overshot by 3%.
 
 **Fix.** Lines with a maximum principle have limited slopes, and a sum's interpolation stays within the range of the inputs of its
 gather tree. None of 2,400 solves with b from 1e-4 to 1e17 fails or leaves the range by over 1e-11. A solution with
 `Prolongation::kQuadratic` stays linear in the source, for Krylov methods.
+
+**A bug of that fix.** A larger sweep, with a disc where b differs by 1e3 to 1e5, had 8 of 16,500 solves whose passes did not converge.
+Their change shrank by 0.01% to 0.4% per pass, or grew. After 200 passes the slopes are now only bounded, and after 400 they are 0.
+16 solves reach the first stage, 9 the second, which is of first order, and none fails. Switching after 60 and 150 passes gave 41 and 16.
 
 ## is_admissible
 
