@@ -15,16 +15,13 @@ DEMO_DIRECTORY = build/demo
 # ccache then hashes relative paths, so that checkouts share its entries.
 export CCACHE_BASEDIR ?= $(CURDIR)
 COMPILER_LAUNCHERS = CMAKE_C_COMPILER_LAUNCHER=ccache CMAKE_CXX_COMPILER_LAUNCHER=ccache
-# Compilers yield to tests, and the sanitizer builds also to the release build, which more tests wait for.
-BUILD_NICENESS = 10
-test-asan test-tsan: BUILD_NICENESS = 17
 
 .PHONY: build run edge compile-tests test test-unit test-end-to-end test-memory-bounds check test-quick lint \
     lint-changes test-asan test-tsan test-packaging test-rootless test-planted-faults package benchmark
 
-# $(call build_preset,PRESET,BUILD_DIRECTORY,TARGETS[,JOBS])
+# $(call build_preset,PRESET,BUILD_DIRECTORY,TARGETS[,JOBS]); the compilers yield to tests on real processes.
 build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) $(addprefix -D,$(COMPILER_LAUNCHERS)) && \
-    nice -n $(BUILD_NICENESS) cmake --build $(2) --parallel $(or $(4),$(JOBS)) --target $(3)
+    nice cmake --build $(2) --parallel $(or $(4),$(JOBS)) --target $(3)
 # $(call run_ctest,BUILD_DIRECTORY)
 run_ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(JOBS)
 # $(call run_pytest,BUILD_DIRECTORY,PROCESS_COUNT)
@@ -56,7 +53,7 @@ test-end-to-end: compile-tests
 	$(call run_pytest,build,$(PYTEST_JOBS)) -m 'not memory_bound' tests
 
 test-memory-bounds: compile-tests
-	flock --close $(LOAD_LOCK) env $(call run_pytest,build,$(call divide_jobs,8)) -m memory_bound tests
+	flock --close $(LOAD_LOCK) env $(call run_pytest,build,$(call divide_jobs,4)) -m memory_bound tests
 
 # For use before a merge: all unit tests, the short end-to-end tests, and the linters on the changed files.
 check:
