@@ -20,7 +20,7 @@ void subtract_plane_multiples(const PatchGrid& grid, std::span<const double> fac
 
 }  // namespace
 
-void ConstantModes::pack_modes(const PatchStage& stage, const Conductances& conductances,
+void ConstantModes::pack_modes(const PatchStage& stage, const PatchGrid& grid, std::span<const double> conductances,
                                std::span<const PlaneKind> plane_kinds, std::span<const double> source_means,
                                std::span<const double> volume_weights, ArrayPacker& packer) {
   std::vector<double> constants;
@@ -31,9 +31,11 @@ void ConstantModes::pack_modes(const PatchStage& stage, const Conductances& cond
   }
   std::vector<double> weights;
   if (!constants.empty() || !volume_weights.empty()) {
-    weights = compute_row_sums(stage, conductances);
+    std::vector<double> copy(conductances.begin(), conductances.end());
+    std::span<double> storage = copy;
+    weights = compute_row_sums(stage, {grid, false, storage});
     const double cell_volume = stage.get_geometry().get_cell_volume();
-    for_each_cell_and_plane(conductances.grid, [&](std::size_t cell, int plane) {
+    for_each_cell_and_plane(grid, [&](std::size_t cell, int plane) {
       if (plane_kinds[plane] != PlaneKind::kSingular) return;
       weights[cell] = volume_weights.empty() ? cell_volume : cell_volume * volume_weights[cell];
     });
@@ -71,7 +73,6 @@ void ConstantModes::subtract_weights(std::span<const double> factors, std::span<
 std::vector<double> remove_residual_sums(const PatchGrid& grid, std::span<const double> mean_weights,
                                          std::span<const double> weights, std::span<double> residual) {
   std::vector<double> factors(mean_weights.size());
-  if (factors.empty()) return factors;
   for (std::size_t start = 0; start < residual.size(); start += grid.count_cells()) {
     add_multiple(1, sum_planes(grid, view_dense(&residual[start], grid.extents)), factors.data());
   }

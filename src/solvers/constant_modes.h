@@ -11,9 +11,9 @@ namespace nudge::mesh {
 
 class ConstantModes {
  public:
-  /// `plane_kinds` and `source_means` are those of ProblemProperties. `volume_weights` is empty unless they are
-  /// applied.
-  static void pack_modes(const PatchStage& stage, const Conductances& conductances,
+  /// `conductances` is the storage of the Conductances. `plane_kinds` and `source_means` are those of
+  /// ProblemProperties. `volume_weights` is empty unless they are applied.
+  static void pack_modes(const PatchStage& stage, const PatchGrid& grid, std::span<const double> conductances,
                          std::span<const PlaneKind> plane_kinds, std::span<const double> source_means,
                          std::span<const double> volume_weights, ArrayPacker& packer);
   ConstantModes(const PatchStage& stage, const PatchGrid& grid, ArrayUnpacker& unpacker)

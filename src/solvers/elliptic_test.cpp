@@ -340,6 +340,19 @@ TEST(EllipticSolve, ReportsTheResidualsIfItDoesNotConverge) {
   EXPECT_THAT(get_solve_error([](auto& problem) { problem.b = {0.0}; }), HasSubstr("has not converged"));
 }
 
+/// A stored run resumes only if these ids stay the same.
+TEST(EllipticSolve, KeepsTheBlockIdsOfTheStoredGatherTrees) {
+  TestMesh mesh(2, {.root_patches = {1, 1}, .max_level = 1});
+  const Field solution = mesh.add_field(get_zero);
+  mesh.simulation.add_elliptic_solve("planes", {.solution = solution});
+  mesh.simulation.add_elliptic_solve("lines", {.solution = solution, .axes = {1}});
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : mesh.simulation.get_configuration()) {
+    if (key.starts_with("amr.cache_block.")) keys.push_back(key);
+  }
+  EXPECT_THAT(keys, testing::UnorderedElementsAre("amr.cache_block.3.name", "amr.cache_block.18.name"));
+}
+
 TEST(EllipticSolve, RefusesInvalidProblems) {
   EXPECT_THAT(get_solve_error([](auto& problem) { problem.a = -2.0; }), HasSubstr("a of 'solve' is -2"));
   EXPECT_THAT(get_solve_error([](auto& problem) { problem.b = {problem.source}; }), HasSubstr("b of 'solve' is -"));

@@ -76,7 +76,7 @@ void MultigridSolve::start_test(const PatchStage& stage, TaskContext& task) cons
   const ConstArray rows = view_dense(stored_solution.data(), grid.extents);
   for_each_row(grid.extents, [&](const Index& row) { std::copy_n(&rows[row], grid.extents[0], &direction[row]); });
   std::ranges::fill(stored_solution, 0);
-  store_bytes(task, blocks_.residual, task.read_block(right_side_block_));
+  store_bytes(task, blocks_.residual, task.read_block(equations_block_));
   resize_values(task, history_block_, 0);
   const TestedSolution solution = load_tested_solution(stage, task, vectors);
   for_each_interface(stage, grid, [&](const Link& link, const PatchInterface& interface) {
@@ -152,25 +152,21 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
 void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) const {
   std::vector<GatheredRecord> records = get_tree(stage, kCycleRoundTrip).receive_records(task);
   PatchGrid gathered_grid = get_stage_grid(stage);
-  gathered_grid.extents = view_as<Index>(task.read_block(level_extents_block_)).back();
+  gathered_grid.extents = read_properties(stage, task).level_extents.back();
   const CycleStatus status = get_status(stage);
   const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
   if (status.has_action(KrylovAction::kTestGuess)) {
-    ArrayPacker level;
-    gathered_level.pack_system(records, level);
+    ArrayPacker system;
+    gathered_level.pack_system(records, system);
     std::vector<double> weights;
     for (GatheredRecord& record : records) {
       ArrayUnpacker arrays(record.bytes);
       append_values(weights, arrays.read_array());
       record.bytes = arrays.get_unread_bytes();
     }
-    ArrayPacker system;
     system.append_array(weights);
-    system.append_bytes(level.get_bytes());
     store_bytes(task, system_block_, system.get_bytes());
   }
-  ArrayUnpacker system(task.read_block(system_block_));
-  const std::span<const double> mode_weights = system.read_array();
   std::vector<double> products;
   std::vector<double> direction_means;
   std::vector<double> residual;
@@ -199,15 +195,17 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   const std::span<const double> new_image =
       update.apply_values(image, stored_images, 0, image.size(), -1, residual.data());
   std::vector<double> residual_sums;
-  if (control.removes_residual_sums()) {
+  if (control.removes_residual_sums() && !status.is_regular) {
+    const std::span<const double> mode_weights = read_values(task, system_block_).last(residual.size());
     residual_sums = remove_residual_sums(gathered_grid, mean_weights, mode_weights, residual);
   }
   store_control(task, control_block_, control, mean_weights, stored_images);
 
   std::vector<double> corrections;
   if (update.step.starts_cycle()) {
-    corrections = gathered_level.solve_system(
-        system, update.step.action == KrylovAction::kCycleOnImage ? new_image : residual, control.uses_gmres());
+    corrections = gathered_level.solve_system(ArrayUnpacker(task.read_block(system_block_)),
+                                              update.step.action == KrylovAction::kCycleOnImage ? new_image : residual,
+                                              control.uses_gmres());
   }
   ArrayPacker reply;
   reply.append_value(update.step);
@@ -268,8 +266,11 @@ void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) 
       scale_values(get_status(stage).scale_index, std::span(&result[row], result.extents[0]));
     });
     properties.constant_modes.add_constants(1, result);
-    for_each_row(result.extents,
-                 [&](const Index& row) { properties.bounds.clamp_values(std::span(&result[row], result.extents[0])); });
+    if (properties.bounds.has_finite_bound()) {
+      for_each_row(result.extents, [&](const Index& row) {
+        properties.bounds.clamp_values(std::span(&result[row], result.extents[0]));
+      });
+    }
   }
   check_wall_conditions(stage, result);
   contribute_cycle_count(stage, task, std::max<std::uint32_t>(get_status(stage).cycle, 1) - 1);

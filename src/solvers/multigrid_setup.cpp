@@ -58,7 +58,7 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
 }
 
 LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
-  return {task, mode_equations_block_, get_grid().extents, modes_.value().get_line_axis()};
+  return {task, equations_block_, get_grid().extents, modes_.value().get_line_axis()};
 }
 
 std::vector<double> MultigridSolve::solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
@@ -147,7 +147,8 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   status.store_with_action(task, status_block_, is_solved ? KrylovAction::kFinish : KrylovAction::kTestGuess);
   ArrayPacker properties;
   properties.append_value(bounds);
-  ConstantModes::pack_modes(stage, open_levels(task, {&grid.extents, 1}).front(), plane_kinds, source_means,
+  properties.append_array(extents);
+  ConstantModes::pack_modes(stage, grid, read_values(task, history_block_), plane_kinds, source_means,
                             status.is_regular ? std::vector<double>() : evaluate_applied_weights(stage), properties);
   store_bytes(task, properties_block_, properties.get_bytes());
   if (is_solved) {
@@ -156,17 +157,15 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
     return modes_.value().transform_values(
         amplitudes, view_dense(resize_values(task, solution_block_, grid.count_cells()).data(), grid.extents));
   }
-  resize_values(task, mode_equations_block_, 0);
-  store_bytes(task, level_extents_block_, std::as_bytes(extents));
   const std::span<double> right_side = write_values(task, blocks_.residual);
   read_properties(stage, task).constant_modes.subtract_weights(source_means, right_side);
   scale_values(-status.scale_index, right_side);
-  store_bytes(task, right_side_block_, std::as_bytes(right_side));
+  store_bytes(task, equations_block_, std::as_bytes(right_side));
 }
 
 void MultigridSolve::coarsen_problem(const PatchStage& stage, TaskContext& task) const {
   const PatchGrid grid = get_stage_grid(stage);
-  const std::vector<Conductances> levels = open_levels(task, view_as<Index>(task.read_block(level_extents_block_)));
+  const std::vector<Conductances> levels = open_levels(task, read_properties(stage, task).level_extents);
   for (std::size_t level = 1; level < levels.size(); ++level) coarsen_conductances(levels[level - 1], levels[level]);
 
   const MutableArray solution = open_result(stage, task);
@@ -191,8 +190,7 @@ void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task)
   });
   ArrayPacker hierarchy;
   ArrayPacker record;
-  pack_hierarchy(stage, open_levels(task, view_as<Index>(task.read_block(level_extents_block_))), messages, hierarchy,
-                 record);
+  pack_hierarchy(stage, open_levels(task, read_properties(stage, task).level_extents), messages, hierarchy, record);
   resize_values(task, history_block_, 0);
   resize_values(task, coarse_conductances_block_, 0);
   store_bytes(task, blocks_.hierarchy, hierarchy.get_bytes());

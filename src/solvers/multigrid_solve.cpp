@@ -7,10 +7,10 @@
 namespace nudge::mesh {
 
 void MultigridSolve::compile(Program& program) {
-  for (BlockId* block :
-       {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image, &blocks_.coarse_vectors,
-        &solution_block_, &history_block_, &coarse_conductances_block_, &status_block_, &control_block_, &system_block_,
-        &mode_equations_block_, &level_extents_block_, &right_side_block_, &properties_block_}) {
+  // A further block would change the ids of the stored gather trees of later solves.
+  for (BlockId* block : {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image,
+                         &blocks_.coarse_vectors, &solution_block_, &history_block_, &coarse_conductances_block_,
+                         &status_block_, &control_block_, &system_block_, &equations_block_, &properties_block_}) {
     *block = reserve_work_block(program);
   }
   modes_ = FourierModes::create_for_grid(program, get_grid());
@@ -70,7 +70,7 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   tree.declare_record(builder);
   if (tree.is_root()) {
     tree.declare_answer(
-        builder.add_task(answer_task_).reads(level_extents_block_).writes(control_block_).writes(system_block_));
+        builder.add_task(answer_task_).reads(properties_block_).writes(control_block_).writes(system_block_));
   }
 
   builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(solution_block_);
@@ -83,19 +83,18 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
 void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   declare_operands(stage, builder.add_task(survey_task_));
-  tree.declare_record(builder.writes(history_block_).writes(blocks_.residual).writes(mode_equations_block_));
+  tree.declare_record(builder.writes(history_block_).writes(blocks_.residual).writes(equations_block_));
   if (tree.is_root()) tree.declare_answer(builder.add_task(answer_survey_task_).writes(control_block_));
 
-  builder.add_task(apply_survey_task_).writes(status_block_).writes(level_extents_block_).writes(mode_equations_block_);
-  builder.writes(history_block_).writes(properties_block_).writes(right_side_block_);
+  builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_).writes(equations_block_);
+  builder.reads(history_block_);
   tree.declare_reply(builder.writes(blocks_.residual).writes(solution_block_));
 }
 
 void MultigridSolve::declare_setup(const PatchStage& stage, StageBuilder& builder) const {
-  builder.add_task(coarsen_task_).reads(level_extents_block_).writes(history_block_).writes(coarse_conductances_block_);
-  builder.reads(properties_block_);
+  builder.add_task(coarsen_task_).reads(properties_block_).writes(history_block_).writes(coarse_conductances_block_);
   declare_sends(stage, builder.writes(blocks_.direction).writes(get_result_block()), get_channel(stage, 0));
-  builder.add_task(connect_task_).reads(level_extents_block_).writes(history_block_).writes(coarse_conductances_block_);
+  builder.add_task(connect_task_).reads(properties_block_).writes(history_block_).writes(coarse_conductances_block_);
   declare_receives(stage, builder.writes(blocks_.hierarchy), get_channel(stage, 0));
 }
 
@@ -115,7 +114,7 @@ void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builde
 }
 
 void MultigridSolve::declare_test(const PatchStage& stage, StageBuilder& builder) const {
-  builder.add_task(start_test_task_).reads(blocks_.hierarchy).reads(right_side_block_).reads(properties_block_);
+  builder.add_task(start_test_task_).reads(blocks_.hierarchy).reads(equations_block_).reads(properties_block_);
   builder.writes(solution_block_).writes(blocks_.residual).writes(blocks_.direction).writes(history_block_);
   declare_sends(stage, builder, get_channel(stage, kTestExchange));
   builder.add_task(end_test_task_).reads(blocks_.hierarchy).reads(history_block_);
@@ -146,7 +145,7 @@ void MultigridSolve::store_control(TaskContext& task, BlockId block, const Krylo
 MultigridSolve::PatchProperties MultigridSolve::read_properties(const PatchStage& stage,
                                                                 const TaskContext& task) const {
   ArrayUnpacker arrays(task.read_block(properties_block_));
-  return {arrays.read_value<SolutionBounds>(), {stage, get_grid(), arrays}};
+  return {arrays.read_value<SolutionBounds>(), arrays.read_array<Index>(), {stage, get_grid(), arrays}};
 }
 
 }  // namespace nudge::mesh

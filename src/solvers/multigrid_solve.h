@@ -49,6 +49,7 @@ class MultigridSolve final : public EllipticOperation {
   /// What a patch keeps of the survey.
   struct PatchProperties {
     SolutionBounds bounds;
+    std::span<const Index> level_extents;
     ConstantModes constant_modes;
   };
 
@@ -104,16 +105,14 @@ class MultigridSolve final : public EllipticOperation {
 
   std::optional<FourierModes> modes_;
   CycleBlocks blocks_;
-  BlockId mode_equations_block_ = 0;
-  BlockId solution_block_ = 0;  ///< The result field keeps its values until the end, since an operand may read them.
-  BlockId history_block_ = 0;   ///< The stored images and directions. During the setup, level 0's Conductances.
-  BlockId right_side_block_ = 0;
+  BlockId equations_block_ = 0;   ///< The LineEquations of the modes, or the right-hand side of the iteration.
+  BlockId solution_block_ = 0;    ///< The result field keeps its values until the end, since an operand may read them.
+  BlockId history_block_ = 0;     ///< The stored images and directions. During the setup, level 0's Conductances.
   BlockId properties_block_ = 0;  ///< The PatchProperties.
   BlockId coarse_conductances_block_ = 0;
-  BlockId level_extents_block_ = 0;
   BlockId status_block_ = 0;   ///< The next stage's parameter.
   BlockId control_block_ = 0;  ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
-  BlockId system_block_ = 0;   ///< On the root: the gathered weights of the ConstantModes, and the GatheredLevel.
+  BlockId system_block_ = 0;   ///< On the root: the GatheredLevel, and the gathered weights of the ConstantModes.
   TaskType survey_task_ = 0;
   TaskType answer_survey_task_ = 0;
   TaskType apply_survey_task_ = 0;

@@ -134,9 +134,20 @@ std::vector<double> survey_patch(const PatchStage& stage, const PatchGrid& grid,
 
 SolutionBounds find_solution_bounds(std::span<const double> row_sums, std::span<const double> sources) {
   SolutionBounds bounds;
+  // Of the cells without a row sum, only the extreme sources matter.
+  double min_source = SolutionBounds::kInfinity;
+  double max_source = -SolutionBounds::kInfinity;
   for (std::size_t cell = 0; cell < sources.size(); ++cell) {
-    bounds.add_equation(row_sums[cell], sources[cell]);
-    if (bounds.has_zero_row_sum != 0 && bounds.min < 0 && bounds.max > 0) break;
+    if (row_sums[cell] > 0) {
+      bounds.add_equation(row_sums[cell], sources[cell]);
+      continue;
+    }
+    min_source = std::min(min_source, sources[cell]);
+    max_source = std::max(max_source, sources[cell]);
+    if (min_source < 0 && max_source > 0) break;
+  }
+  if (min_source <= max_source) {
+    for (const double source : {min_source, max_source}) bounds.add_equation(0, source);
   }
   return bounds;
 }

@@ -35,8 +35,9 @@ struct SolutionBounds {
 
   /// Removes the errors of rounding, or of an iteration, that take `values` beyond the bounds.
   void clamp_values(std::span<double> values) const {
-    if (!has_finite_bound()) return;
-    for (double& value : values) value = std::clamp(value, get_lower(), get_upper());
+    const double lower = get_lower();
+    const double upper = get_upper();
+    for (double& value : values) value = std::clamp(value, lower, upper);
   }
 
   double min = kInfinity;
