@@ -60,7 +60,7 @@ radius 2.5 and speed 0.3.
 | interior_backlog: at most 4% | 2.1% | met | |
 | uniform: at most 4% | 10.0% | missed; MPI is faster | 7 to 9 points are overhead, and 1 to 3 are idle. |
 | uniform: at most 1.5 us per task | 5.8 us at 8c9d383 | missed | [A flat profile](task-overhead.md). This is the worker's user code outside the application, with halo packing and hashing. |
-| heavy_patch: median commit gap within 15% of 0.18 s | 0.20 s in two runs | met in those | The third run committed in bursts, so its median of 0.008 s says nothing. Lost time is high because the initial 6 GiB go 3 times to the one disk; see [Large states](../docs/reference/performance.md#large-states). |
+| heavy_patch: median commit gap within 15% of 0.18 s | 0.20 s in two runs | met in those | The third run committed in bursts, so its median of 0.008 s says nothing. Lost time is high because the initial 6 GiB go 3 times to the one disk; see [Large states](#large-states). |
 | 3 x 8 loses no more than 24 x 1 | campaign 2.4% against 3.0; uniform 9.0% against 10.0 | met | |
 
 A node has one event loop for its messages and copies. Simulated on `campaign.toml`, it keeps up with 48 workers but
@@ -142,7 +142,7 @@ policies alternated. The runs on 16 and 64 used separate parts of the 256 at the
 ### 1,000 machines
 
 A step has about 200,000 tasks. During these runs, 2 machines could not reach many of the others, and their messages were
-[rerouted](../docs/reference/wire-format.md#rerouting).
+[rerouted](../docs/internals/transport.md#rerouting).
 
 | measure | result | target |
 |---|---|---|
@@ -246,3 +246,93 @@ so the time to detect a silent node is not included. [The journal](stable-topolo
 | the coordinator and another node leave; they return | 1.41, 1.46 | 3,875, 2,757 | 45, 1 |
 | 100 nodes leave; they return | 2.88, 1.63 | 15,435, 6,649 | 1,799, 91 |
 | an epoch every 3 s | 1.45 | 4,646 | 37 |
+
+## Long runs, storage and commands
+
+### A million steps
+
+`benchmarks/soak.py` runs 1,000,000 steps of a tiny refining mesh as 10 jobs, with `--keep-last 2 --keep-every 1000
+--archive`. In each job, 5 times a node is killed and restarted, and a `watch` client never has its output read. A job
+ends with SIGTERM, with SIGKILL of all processes, or with SIGTERM and the loss of all local disks. Every digest equals
+the reference's, and `verify` accepts the archive.
+
+The table is of one run on ext4, on a 32-core virtual machine under a heavy and varying load from other work, which
+explains the spread of the rate. Resources are those of the first node, which lives as long as its job, at the first
+and the last kill. *Restart* ends with the first new commit. *Reprint* ends when `run` has printed all earlier steps again.
+
+| steps | nodes | after | restart, s | reprint, s | stop, s | steps/s | longest gap, s | RSS early, MiB | RSS late, MiB | descriptors | threads | segments, MiB | history, MiB | other files, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1-100020 | 3 |  | 1.09 | 1.09 | 2.13 | 819 | 0.27 | 25 | 27 | 30 | 5 | 2.8 | 13.2 | 0.3 |
+| 100021-200004 | 5 | SIGTERM | 0.64 | 0.64 | 0.11 | 721 | 0.27 | 27 | 29 | 33 | 5 | 3.0 | 29.3 | 1.5 |
+| 200005-300012 | 4 | SIGKILL | 0.94 | 1.72 | 2.08 | 517 | 0.72 | 25 | 27 | 25 | 5 | 1.2 | 45.3 | 0.2 |
+| 300013-400008 | 3 | disk loss | 1.16 | 3.06 | 2.04 | 723 | 0.57 | 26 | 27 | 26 | 5 | 1.7 | 61.4 | 1.4 |
+| 400009-500004 | 3 | SIGTERM | 0.64 | 1.98 | 0.01 | 775 | 0.28 | 26 | 27 | 33 | 5 | 3.2 | 77.3 | 0.1 |
+| 500005-600012 | 5 | SIGKILL | 0.69 | 2.39 | 2.08 | 712 | 0.17 | 26 | 27 | 25 | 5 | 1.2 | 93.3 | 0.2 |
+| 600013-700020 | 4 | disk loss | 1.12 | 6.56 | 2.07 | 1003 | 0.17 | 27 | 29 | 25 | 5 | 1.5 | 109.1 | 1.6 |
+| 700021-800012 | 3 | SIGTERM | 0.92 | 3.60 | 0.01 | 1954 | 0.29 | 28 | 29 | 26 | 5 | 1.5 | 125.3 | 0.3 |
+| 800013-900020 | 3 | SIGKILL | 0.78 | 4.16 | 2.07 | 1743 | 0.25 | 30 | 30 | 24 | 5 | 1.3 | 141.5 | 1.9 |
+| 900021-1000000 | 5 | disk loss | 1.17 | 8.28 | 2.03 | 577 | 0.30 | 26 | 27 | 33 | 5 | 2.9 | 157.4 | 0.4 |
+
+Memory, descriptors, threads, segments, the commit gap and the restart time are flat. Two things grow with the step count:
+
+- Every node keeps the commit of every step, so that any node can serve `watch --from 1`: 165 bytes a step here, or
+  430 MB after 2.6 million steps. A node with an empty disk copies this history in the background.
+- The reprint takes 4 to 9 s per million steps. The nodes compute meanwhile.
+
+### Large states
+
+`benchmarks/large_state.toml` rewrites 1 MiB per 20 ms task, for 24 steps; `benchmarks/storage_load.py throughput --nodes N`
+runs it. All nodes are pinned and share one virtual disk. The disk's limit is measured after each run, with as many bytes
+of direct writes by one `dd` per node. Three runs each at commit 51c36b6, on a 32-core AMD EPYC virtual machine:
+
+| nodes | stored, GB/s | `dd`, GB/s | disk busy | lost | `is_storage_bottleneck` |
+|---|---|---|---|---|---|
+| 4 | 1.01, 1.02, 1.03 | | 65 to 73% | 23 to 24% | true: the CPU time of the copies |
+| 24 | 1.13, 1.29, 1.17 | 1.07, 0.79, 0.83 | at least 99% | 84 to 86% | true: the wait for the disk |
+
+With 24 nodes storage is at the disk's limit, with 25 to 29 requests queued. The disk is faster in short bursts: 4 GB of
+`dd` reached 1.25 to 1.75 GB/s. With `--commit-interval 8`, an earlier commit lost 7 to 9% on 4 nodes and 21 to 24% on 24.
+
+`heavy_patch.toml` has 6 GiB of patches, of which a step changes 45 MB. Its 120 steps on 24 nodes of the same machine:
+
+| policy | run, s | first commit, s | median commit gap, s | longest gap, s | lost | peak memory, MiB |
+|---|---|---|---|---|---|---|
+| default | 52.8, 48.4, 46.8 | 20.0, 19.1, 19.3 | 0.217, 0.203, 0.200 | 3.2 to 3.5 | 54 to 58% | 707 to 718 |
+| `none` | 55.5 | 12.7 | 0.353 | 1.7 | 61% | 566 |
+
+Perfect balance would take 0.18 s a step. The first commit writes 19 GB to the one disk, and computation waits for it.
+
+A step of 4.4 GB, in 16 patches of 264 MiB on 4 nodes, was killed with SIGKILL and resumed. Its digests and its export
+equal the reference's, and `verify` accepts it. The largest node used 3.0 GB of memory for 1.1 GB of patches. A resume
+stores the whole state again, so the disks need room for it twice.
+
+### Cost of the archive
+
+`benchmarks/storage_load.py archive` runs 22 steps of `campaign.toml` on 24 pinned nodes, alternately without an archive
+and with one on the same disk and `--keep-every 10`. The machine is as above.
+
+| | lost | CPU time outside tasks |
+|---|---|---|
+| no archive | 3.85, 3.65, 4.30% | 3.15, 3.00, 3.23% |
+| archive | 4.08, 3.68, 4.20% | 3.27, 2.98, 3.26% |
+
+### Cost of telemetry
+
+The always-on counters and the dashboard's timeline cost 0.01 to 0.02% of a core per node. That is too little to see
+directly, so a build of bb122a0 that flushed them every 10 ms instead of every second alternated with the normal one, 3 times on a busy host
+(`campaign.toml`, 3 nodes, 10 steps). Each extra flush added 90 to 230 us of CPU time outside tasks, messages included.
+
+### Command times
+
+`benchmarks/command_times.py` uses `campaign.toml` with `--cost-scale 0` on 4 nodes, with 6 saved steps. Seconds, the
+median of three runs on the same machine:
+
+| command | 400 root patches | 4,000 root patches |
+|---|---|---|
+| `reference`, 6 steps | 0.12 | 1.10 |
+| `run`: start, step 1, exit | 0.83 | 1.03 |
+| `run`: resume, one step, exit | 0.20 | 0.65 |
+| `watch`, stopped cluster | 0.01 | 0.01 |
+| `verify` | 0.12 | 1.06 |
+| `status`, stopped and running | 0.03, 0.02 | 0.13, 0.03 |
+| `export`, stopped and running | 0.04, 0.07 | 0.29, 0.42 |

@@ -1,4 +1,4 @@
-// The stages and tasks of an elliptic solve along two or three axes. See "Method" in docs/guide/solvers.md.
+// The stages and tasks of an elliptic solve along two or three axes. See docs/internals/solver-methods.md.
 //
 // Stage 0 surveys the problem, and solves it if its FourierModes are independent. Stage 1 builds the hierarchy and
 // tests the initial guess. Each later stage but the last is one cycle, or a test of the true residual. A stage's last

@@ -1,0 +1,125 @@
+# Journal
+
+The journal says why Nudge is built as it is. Each file in this directory records one design decision: the problem, the
+options that were tried with their measurements, and what failed. Entries describe the code of their time, and use its
+names. The [manual](../README.md#documentation) describes the present.
+
+`bugs/COMPONENT/` has one file per kind of bug, with how it was found, its cause, its fix and its test. The directories
+are `archive`, `client`, `engine`, `health`, `history` (the commit files), `identity` (telling runs, copies and backups
+apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `solvers`, `storage`, `stored_run`,
+`supervisor` and `transport`.
+
+## Running tasks
+
+- [node-lock](node-lock.md): one lock per node instead of a queue between threads.
+- [worker-scheduling](worker-scheduling.md): thread priorities, CPU time and the allocator.
+- [task-overhead](task-overhead.md): the runtime's CPU time per task.
+- [visits](visits.md): one path for short and long tasks.
+- [shards](shards.md): the design that visits replaced.
+- [many-workers](many-workers.md): nodes with many workers on a slow network.
+- [solver-rounds](solver-rounds.md): hundreds of short rounds in one step.
+- [bounded-memory](bounded-memory.md): spilling and checkpoints for retained messages.
+- [api-rules](api-rules.md): one set of checks for `reference`, `simulate` and `run`.
+- [input-writes](input-writes.md): finding kernels that write to their inputs.
+- [fault-containment](fault-containment.md): kernels that exit, crash or hang.
+
+## Load balancing
+
+- [tile-placement](tile-placement.md): placing and moving tiles.
+- [tile-table](tile-table.md): the table of owners, and recovery on it.
+- [loans](loans.md): lending tasks within a step.
+- [early-requests](early-requests.md): asking for work before it runs out.
+- [loan-price](loan-price.md): what a loan costs a slow node.
+- [link-costs](link-costs.md): measuring the cost of a message and a byte.
+- [degraded-nodes](degraded-nodes.md): taking work from a slow node.
+- [stealing-policy](stealing-policy.md): the brokered policy of release 0.1.
+- [stealing-rounds](stealing-rounds.md): the cost of that policy's rounds.
+- [stealing-end-of-step](stealing-end-of-step.md): its idle time at the end of a step.
+- [stealing-fragmentation](stealing-fragmentation.md): how it scattered the halos.
+- [routing](routing.md): finding moved patches in release 0.1.
+
+## Communication
+
+- [transport](transport.md): one TCP connection with priority lanes.
+- [shared-memory](shared-memory.md): links between the nodes of one host.
+- [rerouting](rerouting.md): relaying around broken links.
+- [slow-links](slow-links.md): late transfers between separate machines.
+- [message-counts](message-counts.md): sending fewer messages per step.
+- [route-compression](route-compression.md): compressing halos and moved patches.
+- [tree-aggregator](tree-aggregator.md): one mechanism for all reports up the tree.
+
+## Membership and recovery
+
+- [raft-adapter](raft-adapter.md): using libraft despite its defects.
+- [control-tree](control-tree.md): distributing the log to all nodes.
+- [failure-detection](failure-detection.md): detecting failures among 1,000 nodes.
+- [stable-topology](stable-topology.md): opening few links at a membership change.
+- [founding-a-run](founding-a-run.md): when empty nodes may start a run.
+- [log-generations](log-generations.md): restarting the log from disks.
+- [restart-rule](restart-rule.md): which disks suffice for that restart.
+- [recovery](recovery.md): one protocol for start, resume and failure.
+- [control-robustness](control-robustness.md): four gaps in the control plane's fault model.
+- [membership-structure](membership-structure.md): injectable timeouts and the phases of shutdown.
+
+## Storage and the archive
+
+- [storage-segments](storage-segments.md): self-contained segment files.
+- [storage-write-path](storage-write-path.md): the CPU cost of storing every step.
+- [replication-timing](replication-timing.md): when a step's copies are sent.
+- [compression](compression.md): compressing the copies.
+- [chunk-identity](chunk-identity.md): why an equal hash does not count as equal bytes.
+- [repair-speed](repair-speed.md): repair that uses the whole cluster.
+- [copy-counts](copy-counts.md): copy counts that never overstate.
+- [lost-patches](lost-patches.md): naming the patches of a lost segment.
+- [archive-confirmation](archive-confirmation.md): reading a step back before deleting its copies.
+- [stored-settings](stored-settings.md): settings that belong to the run, and `prune`.
+
+## Campaigns and clients
+
+- [run-identity](run-identity.md): checking libraries and data files.
+- [continuing-a-run](continuing-a-run.md): `--from`, for another build or input.
+- [long-campaigns](long-campaigns.md): what grows in a million steps.
+- [client-commands](client-commands.md): clients that pull, and fast commands.
+- [client-accuracy](client-accuracy.md): what a client may conclude from an absence.
+- [reading-results](reading-results.md): time series and parts of steps.
+- [cluster-report](cluster-report.md): one report although nodes die.
+- [observability](observability.md): collecting data for the dashboard and traces.
+- [dashboard-under-faults](dashboard-under-faults.md): a dashboard that stays true during failures.
+- [packaging](packaging.md): bundles for machines with nothing installed.
+
+## Mesh library and solvers
+
+- [mesh-program](mesh-program.md): a step as a program that every patch interprets.
+- [mesh-regrid](mesh-regrid.md): agreeing on a regrid between neighbors.
+- [mesh-prolongation](mesh-prolongation.md): prolongation by the sender.
+- [mesh-geometry](mesh-geometry.md): anisotropic patches, connections and boundary kernels.
+- [mesh-data-path](mesh-data-path.md): where the time goes in real kernels.
+- [index-checks](index-checks.md): index checks in every build.
+- [multigrid](multigrid.md): the elliptic solver, and operations along axes.
+- [line-pivoting](line-pivoting.md): tridiagonal lines that are not diagonally dominant.
+- [plotfile-readers](plotfile-readers.md): plotfiles that all readers read alike.
+- [edge-example](edge-example.md): the design of the edge turbulence example.
+
+## Measurements
+
+- [baseline](baseline.md): the first working version against release 0.1.
+- [release-0.1-figures](release-0.1-figures.md): all figures of that release.
+- [stencil-application](stencil-application.md): a synthetic application that exposes errors.
+- [mpi-peers](mpi-peers.md): a fair MPI code to compare with.
+- [simulator-calibration](simulator-calibration.md): fitting the simulator to real machines.
+- [simulator-scale](simulator-scale.md): 2,000 nodes in one process.
+- [simulated-comparison](simulated-comparison.md): the policies at scale, simulated.
+- [scaling-prediction](scaling-prediction.md): a prediction for 1,000 machines, and the result.
+
+## Testing and reviews
+
+- [ci-time](ci-time.md): concurrent CI stages and caches.
+- [fault-campaign](fault-campaign.md): random faults in the simulator.
+- [planted-faults](planted-faults.md): proving that the tests can fail.
+- [promise-audit](promise-audit.md): checking the guarantees on real processes.
+- [loosened-tests](loosened-tests.md): a review of tests that changed with the balancer.
+- [command-line-review](command-line-review.md): using the commands from the manual alone.
+- [porting-from-the-manual](porting-from-the-manual.md): writing a program from the manual alone.
+- [manual](manual.md): the structure of the manual.
+- [late-leads](late-leads.md): reports that were not investigated.
+- [unfinished-fixes](unfinished-fixes.md): commits in the history that are only drafts.
