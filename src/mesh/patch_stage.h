@@ -7,6 +7,7 @@
 
 #include "mesh/descriptor.h"
 #include "mesh/inherited_reductions.h"
+#include "mesh/lagged_reductions.h"
 #include "mesh/program.h"
 
 namespace nudge::mesh {

@@ -68,8 +68,6 @@ void save_retry_rounds(const PatchStage& stage, PatchEditor& patch, bool is_firs
 /// Each reduction for which the accepted attempt started no round returns to its round from before the retry.
 void discard_rejected_rounds(PatchStage& stage, PatchEditor& patch);
 
-/// The stricter of the limit `value` and its equivalent after `level_count` refinements. See cell_size_exponent.
-[[nodiscard]] double scale_for_refinements(const ReductionSpec& spec, double value, int level_count);
 /// Treats NaN and signed zeros as the core's reductions do.
 [[nodiscard]] double combine_values(ReductionOperator op, double left, double right);
 

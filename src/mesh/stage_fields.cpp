@@ -72,18 +72,20 @@ bool has_equal_weights(const Topology& topology, const FieldSpec& stage, const F
 
 /// Returns false if `transform` changes no value.
 bool try_transform(const std::function<void(const ConnectionValues&)>& transform, const ConnectionValues& crossing) {
-  const auto list_values = [&] {
-    std::vector<std::uint64_t> values;
+  const auto copy_bits = [&](std::vector<std::uint64_t>& words) {
+    words.clear();
     for (int component = 0; component < crossing.values.component_count; ++component) {
       crossing.box.for_each_index([&](const Index& index) {
-        values.push_back(std::bit_cast<std::uint64_t>(*crossing.values.get_address(index, component)));
+        words.push_back(std::bit_cast<std::uint64_t>(*crossing.values.get_address(index, component)));
       });
     }
-    return values;
   };
-  const std::vector<std::uint64_t> former_values = list_values();
+  thread_local std::vector<std::uint64_t> former_words;
+  thread_local std::vector<std::uint64_t> new_words;
+  copy_bits(former_words);
   transform(crossing);
-  return list_values() != former_values;
+  copy_bits(new_words);
+  return new_words != former_words;
 }
 
 /// A transform that ignores a stage field gets its values again, as those of the state.

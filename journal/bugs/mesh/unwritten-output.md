@@ -48,6 +48,19 @@ branch cut and the other elsewhere. That is valid, so the rule became narrower w
 
 A refused program that means the zeros assigns them in a first loop, which gives the same digests in every version.
 
+## Cost
+
+Millions of instructions under callgrind, for `reference` on 64 patches of 16^3 cells, from runs of 3 and 13 steps:
+
+| program | per step, before | per step, after | added once |
+|---|---|---|---|
+| `nudge_heat`, a kernel | 10.05 | 10.08 | 3.4 |
+| `nudge_flux_euler`, flux updates | 559.6 | 560.2 | 542 |
+| `shock_tube` with its default mesh | 66.02 | 66.05 | 30 |
+
+So a run pays for up to one more step per level, and each audit of a flux update for one more call. The shock tube first seemed to take 41% more. That
+compared a unity build, in which its flux functions are inlined, with an ordinary one.
+
 **Not found.** An omission that begins in a later execution is found only by an audit or by `reference --check`.
 
 **Tests.** `OutputCheck.*`, `FluxOutputCheck.*` and `tests/test_mesh_subclass.py`.
