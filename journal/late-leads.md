@@ -2,8 +2,6 @@
 
 Model testers reported these. None was reproduced independently, and none has a test or an attempted fix.
 
-- Nearly singular elliptic solves succeed with true residuals of up to 1e6 times the documented rounding.
-- An elliptic solve with a = 1 and b = 1e12 mostly fails to converge.
 - By the code, the refinement criterion sees the state after a solve that precedes the first kernel.
 - While one node serves a slow consumer after `stop`, restarted nodes show as finished. Seen once.
 - One hung disk of five stalled commits for about 17 s.

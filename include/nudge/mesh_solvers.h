@@ -49,9 +49,9 @@ enum class Weighting : std::uint8_t {
   kIncluded,  ///< The operands are used as they are.
 };
 
-/// a u - div(b grad u) = f.
+/// a u - div(b grad u) = f. If a is positive, u stays within the range of f / a and the walls' values.
 struct EllipticProblem {
-  /// u. Its values are the initial guess, and its `wall` function is the boundary condition.
+  /// u. Its values are the initial guess, and its `wall` function is the boundary condition, which must be affine.
   FieldComponent solution;
   Operand source = 0.0;  ///< f.
   Operand a = 0.0;       ///< At least 0.
@@ -59,8 +59,10 @@ struct EllipticProblem {
   std::vector<Operand> b = std::vector<Operand>(1, 1.0);
   /// The axes of div and grad; all by default. Two axes of a 3D mesh give independent planes, and one gives lines.
   std::vector<int> axes;
-  double tolerance = 1e-10;   ///< Of the residual's L2 norm, relative to that of the source.
-  int max_cycle_count = 200;  ///< The step fails if the tolerance is not reached in this many multigrid cycles.
+  double tolerance = 1e-10;  ///< Of the residual's L2 norm, relative to that of the source.
+  /// The step fails if the tolerance is not reached in this many multigrid cycles. A restart from the true residual
+  /// may take as many again.
+  int max_cycle_count = 200;
   std::optional<Reduction> cycle_count;  ///< A maximum, to which the solve contributes its number of cycles.
   /// For the volume_weight w of the solution, or else of the source, a or b. kApply solves w a u - div(w b grad u) = w
   /// f.

@@ -47,8 +47,7 @@ TEST(Solvers, PassTheChecksOfTheReference) {
   EXPECT_GT(run_simulation(create_solver_program(), 2, true).back().patches.size(), 9);
 }
 
-TEST(Solvers, MatchTheReferenceUnderStealingAndFaults) {
-  const Simulation<2> simulation = create_solver_program();
+void expect_reference_under_faults(const SimulationBase& simulation) {
   const ExpectedRun expected = compute_expected_run(simulation, kFinalStep, 1);
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     SCOPED_TRACE(seed);
@@ -63,6 +62,18 @@ TEST(Solvers, MatchTheReferenceUnderStealingAndFaults) {
     run.start();
     EXPECT_NO_THROW(run.run_until_finished());
   }
+}
+
+TEST(Solvers, MatchTheReferenceUnderStealingAndFaults) { expect_reference_under_faults(create_solver_program()); }
+
+TEST(Solvers, TestsOfTheTrueResidualMatchTheReferenceUnderFaults) {
+  TestMesh mesh(2, {.root_patches = {3, 3}, .patch_cells = 8, .max_level = 1});
+  const Field source = mesh.add_field([](const Point& point) { return get_noise(point) > 0.8 ? 1 : 0; });
+  for (const double b : {1e-4, 1e9}) {
+    mesh.simulation.add_elliptic_solve(
+        "conduct", {.solution = mesh.add_field(get_zero), .source = source, .a = 1.0, .b = {b}, .tolerance = 1e-4});
+  }
+  expect_reference_under_faults(mesh.simulation);
 }
 
 TEST(Solvers, NeedTwoTasksPerPatchAndOneMoreForALineOfAnyLength) {

@@ -1,4 +1,5 @@
 // The tasks of MultigridSolve that survey the problem, solve it directly if possible, and build the hierarchy.
+#include "solvers/line_interpolation.h"
 #include "solvers/multigrid_solve.h"
 #include "solvers/trap_mask.h"
 
@@ -61,11 +62,18 @@ LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
   return {task, equations_block_, get_grid().extents, modes_.value().get_line_axis()};
 }
 
+bool MultigridSolve::must_omit_interpolation(const PatchStage& stage, const SolutionBounds& bounds) const {
+  const FieldSpec& spec = stage.program.fields[get_problem().solution.field.index];
+  return get_status(stage).omits_interpolation ||
+         (bounds.has_finite_bound() && select_line_interpolation(spec) == LineInterpolation::kConstant);
+}
+
 std::vector<double> MultigridSolve::solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
                                                     const ProblemProperties& properties,
                                                     const SolutionBounds& bounds) const {
   std::vector<double> ends;
   if (properties.has_plane(PlaneKind::kSingular) ||
+      (properties.has_level_faces && must_omit_interpolation(stage, bounds)) ||
       std::ranges::any_of(records, &ConstBytes::empty, &GatheredRecord::bytes)) {
     return ends;
   }
@@ -123,7 +131,7 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
       .can_start_again =
           extents.back() != grid.extents && records.size() * grid.count_cells() <= kMaxEarlyGatheredCellCount,
       .is_stiff = properties.is_stiff,
-      .has_limiter = properties.has_level_faces && bounds.has_finite_bound() && !get_status(stage).omits_interpolation,
+      .has_limiter = properties.has_level_faces && bounds.has_finite_bound() && !must_omit_interpolation(stage, bounds),
       .is_nearly_singular = properties.has_plane(PlaneKind::kNearlySingular)};
   store_control(task, control_block_, {std::sqrt(source_square.square), options}, properties.mean_weights, {});
   reply.append_array(extents);
@@ -144,6 +152,7 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   const auto plane_kinds = is_solved ? std::span<const PlaneKind>() : reply.read_array<PlaneKind>();
   const auto source_means = is_solved ? std::span<const double>() : reply.read_array();
   status.is_regular = plane_kinds.empty();
+  status.omits_interpolation = must_omit_interpolation(stage, bounds);
   status.store_with_action(task, status_block_, is_solved ? KrylovAction::kFinish : KrylovAction::kTestGuess);
   ArrayPacker properties;
   properties.append_value(bounds);

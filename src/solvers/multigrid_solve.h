@@ -91,6 +91,9 @@ class MultigridSolve final : public EllipticOperation {
 
   [[nodiscard]] std::vector<Conductances> open_levels(TaskContext& task, std::span<const Index> extents) const;
   [[nodiscard]] LineEquations open_mode_equations(TaskContext& task) const;
+  /// True if the faces between levels must be of first order, so that the solution is a convex combination of the
+  /// inputs.
+  [[nodiscard]] bool must_omit_interpolation(const PatchStage& stage, const SolutionBounds& bounds) const;
   /// Returns the ends of the Fourier modes' lines, or nothing if the problem needs multigrid.
   [[nodiscard]] std::vector<double> solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
                                                     const ProblemProperties& properties,

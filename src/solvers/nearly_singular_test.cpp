@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <map>
@@ -69,6 +70,17 @@ TEST(NearlySingularSolve, FindsTheMeanOfEachDisconnectedRegion) {
         1e-9)
         << b;
   }
+}
+
+// Expected failure: see journal/bugs/solvers/nearly-singular-solves.md.
+TEST(NearlySingularSolve, ConvergesForDisconnectedRegionsAtAnyStiffness) {
+  TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 8, .boundaries = kAllWalls});
+  const Field faces = mesh.add_field([](const Point& point) { return point[0] == 0.5 ? 0 : 1e30; }, {.face_axis = 0});
+  mesh.simulation.add_elliptic_solve(
+      "solve",
+      {.solution = mesh.add_field(get_zero), .source = mesh.add_field(get_gaussian), .a = 1.0, .b = {faces, 1e30}});
+  const std::string message = mesh.get_error_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "has not converged");
 }
 
 TEST(NearlySingularSolve, MeetsTheToleranceInTheTrueResidual) {

@@ -54,6 +54,7 @@ const ConductionCase kConductionCases[] = {
     {.name = "LinesWithRandomB", .axes = {1}, .b = {0.01}, .max_b_contrast = 1e4},
     {.name = "LinesIn3D", .dimension_count = 3, .mesh = kConductionCube, .axes = {1}},
     {.name = "Anisotropic", .b = {1e-6, 0.1}},
+    // The limiter does not settle for one profile, so the solve omits the interpolation.
     {.name = "AnisotropicWithRandomB", .b = {0, 1e-3}, .max_b_contrast = 1e4},
     {.name = "Isotropic", .b = {1e-5}},
     {.name = "Planes", .dimension_count = 3, .mesh = kConductionCube, .axes = {1, 2}},
@@ -66,11 +67,39 @@ const ConductionCase kConductionCases[] = {
 INSTANTIATE_TEST_SUITE_P(Cases, ConductionAcrossLevels, testing::ValuesIn(kConductionCases),
                          testing::PrintToStringParamName());
 
+/// Each of two fractions keeps its own bounds with any limiter, but their sum does not.
+TEST(SolutionBounds, ComponentsThatAreSolvedSeparatelyStayAdmissible) {
+  const auto is_admissible = [](std::span<const double> fractions) { return fractions[0] + fractions[1] <= 1 + 1e-9; };
+  Simulation<2> simulation({.root_patches = {1, 2}, .patch_cells = 16, .max_level = 1, .refine_initial_state = true});
+  const Field fractions = simulation.add_field("fractions", {.component_count = 2, .is_admissible = is_admissible});
+  simulation.set_initializer([=](Region& region) {
+    region.for_each_cell([&, values = region.write(fractions)](const Index& cell) {
+      const double x = region.get_geometry().get_cell_center(cell)[0];
+      values(cell, 0) = x < 0.2 ? 0 : x < 0.8 ? 0.5 : 1;
+      values(cell, 1) = x < 0.2 ? 1 : x < 0.5 ? 0.5 : x < 0.8 ? 0.25 : 0;
+    });
+  });
+  simulation.set_refinement_criterion([](const Region& region) {
+    return region.get_geometry().lower[1] < 0.5 ? Refinement::kRefine : Refinement::kKeep;
+  });
+  for (const int component : {0, 1}) {
+    simulation.add_elliptic_solve(
+        "diffuse", {.solution = {fractions, component}, .source = {fractions, component}, .a = 1.0, .b = {0.0, 0.1}});
+  }
+  const StepSnapshot step = run_simulation(simulation, 2).back();
+  for (const PatchSnapshot& patch : step.patches) {
+    const std::span<const double> values = patch.get_values(fractions);
+    for (std::size_t cell = 0; cell < values.size() / 2; ++cell) {
+      ASSERT_TRUE(is_admissible(std::array{values[cell], values[values.size() / 2 + cell]}));
+    }
+  }
+}
+
 TEST(SolutionBounds, HoldDespiteTheErrorOfTheIteration) {
   TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = 16});
-  const Field temperature = mesh.add_field([](const Point& point) { return point[0] + point[1] < 0.2 ? 1 : 0; });
-  mesh.simulation.add_elliptic_solve("conduct",
-                                     {.solution = temperature, .source = temperature, .a = 1.0, .b = {1e-4}});
+  const Field temperature = mesh.add_field([](const Point& point) { return 0.01 * get_noise(point); });
+  const Field source = mesh.add_field([](const Point& point) { return point[0] + point[1] < 0.2 ? 1 : 0; });
+  mesh.simulation.add_elliptic_solve("conduct", {.solution = temperature, .source = source, .a = 1.0, .b = {1e-4}});
   mesh.run_steps();
   double min_value = 0;
   mesh.for_each_cell(temperature,
