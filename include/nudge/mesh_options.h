@@ -85,6 +85,11 @@ struct WallGhost {
 [[nodiscard]] inline double reflect_even(const WallGhost& ghost) { return ghost.mirror_value; }
 [[nodiscard]] inline double reflect_odd(const WallGhost& ghost) { return -ghost.mirror_value; }
 
+namespace detail {
+/// As reflect_even, but a stage field that has it inherits the wall of its state.
+[[nodiscard]] inline double reflect_by_default(const WallGhost& ghost) { return reflect_even(ghost); }
+}  // namespace detail
+
 struct FieldOptions {
   int halo_width = 0;  ///< At most patch_cells. If max_level is above 0, at most half of it unless repeats_last_ghost.
   /// A finer neighbor covers only patch_cells / 2 ghost layers. If set, further layers repeat the last of those.
@@ -101,7 +106,7 @@ struct FieldOptions {
   /// as mass fractions with a sum of 1. Set this for unrelated components, so that a shock in one flattens no other.
   bool limits_components_separately = false;
   /// Gives the ghost values beyond a wall, to kernels and to kLimited, which also calls it for a halo_width of 0.
-  std::function<double(const WallGhost&)> wall = reflect_even;
+  std::function<double(const WallGhost&)> wall = detail::reflect_by_default;
   /// Gets the components of one cell, and must accept every average of cells that it accepts. Prolongation,
   /// twist-shifts and flux corrections then turn admissible cells into admissible ones, at a lower order where needed.
   std::function<bool(std::span<const double> components)> is_admissible;

@@ -1,5 +1,7 @@
 #include "mesh/kernel_operation.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -284,9 +286,9 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
   check_outputs(stage, task, shape, outputs, face_loop_axes,
                 [&](std::span<const MutableBytes> other_outputs, const auto& function) {
                   const PayloadBackup new_payload(task, list_payload_ranges(stage));
+                  const absl::Cleanup restore_payload = [&] { new_payload.restore_bytes(); };
                   former_payload.restore_bytes();
                   run_in_region(other_outputs, function);
-                  new_payload.restore_bytes();
                 });
 }
 

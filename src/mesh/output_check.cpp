@@ -16,18 +16,29 @@
 namespace nudge::mesh {
 namespace {
 
-/// While subnormals are flushed, this computes as the usual zero does, and even `+= 0` changes it.
-constexpr std::uint64_t kSubnormalMarker = 0x0000'0000'0BAD'CE11;
-/// Confirms the omissions of the first marker, since code may change the mode or use threads that have another.
-constexpr std::uint64_t kSignalingNanMarker = 0x7FF4'0000'0BAD'CE11;
+/// A value that stands for "unwritten" in one run.
+struct Marker {
+  std::uint64_t bits;
+  bool treats_subnormals_as_zero = false;
+};
 
-/// Disables floating-point traps, and treats subnormals as zero.
+/// A value is unwritten if it survives them all. The later ones are more likely to disturb code that reads its output,
+/// so each is tried only on the values that the earlier ones have left.
+constexpr std::array kMarkers{
+    Marker{0x0000'0000'0BAD'CE11},        // A subnormal, which any assignment or accumulation of a nonzero replaces.
+    Marker{0x0000'0000'0BAD'CE11, true},  // It then equals 0, and even `+= 0` replaces it.
+    Marker{0xC630'0000'0BAD'CE11},        // About -1e30, which a running maximum replaces.
+    Marker{0x4630'0000'0BAD'CE11},        // And a running minimum.
+    Marker{0x7FF4'0000'0BAD'CE11},        // A signaling NaN, for `+= 0` where the mode of the second has no effect.
+};
+
+/// Disables floating-point traps, and sets the mode of a marker.
 class MarkerArithmeticScope {
  public:
-  MarkerArithmeticScope() {
+  explicit MarkerArithmeticScope([[maybe_unused]] const Marker& marker) {
     std::feholdexcept(&environment_);
 #ifdef __x86_64__
-    _MM_SET_DENORMALS_ZERO_MODE(_MM_DENORMALS_ZERO_ON);
+    if (marker.treats_subnormals_as_zero) _MM_SET_DENORMALS_ZERO_MODE(_MM_DENORMALS_ZERO_ON);
 #endif
   }
   MarkerArithmeticScope(const MarkerArithmeticScope&) = delete;
@@ -101,34 +112,38 @@ struct CheckedOutput {
   std::vector<std::uint64_t> marked_values;
 };
 
-void run_on_markers(std::span<CheckedOutput> outputs, const OutputWriter& write_outputs) {
+/// Returns false if the code has thrown. Its real run has succeeded, so the marker is the cause.
+bool try_run(std::span<CheckedOutput> outputs, const Marker& marker, const OutputWriter& write_outputs) {
   std::vector<MutableBytes> arrays;
   for (CheckedOutput& output : outputs) arrays.push_back(as_writable_bytes(std::span(output.marked_values)));
-  const MarkerArithmeticScope scope;
-  write_outputs(arrays);
-}
-
-/// `outputs` are the result of run_on_markers. Calls on_omission(field, position) for each that has an omission.
-template <typename Function>
-void report_omissions(std::span<CheckedOutput> outputs, const OutputWriter& write_outputs,
-                      const Function& on_omission) {
-  const auto has_omission = [](const CheckedOutput& output) {
-    return output.find_omission(kSubnormalMarker).has_value();
-  };
-  if (std::ranges::none_of(outputs, has_omission)) return;
-  for (CheckedOutput& output : outputs) {
-    for (std::uint64_t& value : output.marked_values) value = value == kSubnormalMarker ? kSignalingNanMarker : 0;
-  }
+  const MarkerArithmeticScope scope(marker);
   try {
-    run_on_markers(outputs, write_outputs);
+    write_outputs(arrays);
+    return true;
   } catch (const std::bad_alloc&) {
     throw;
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // The code has read an unwritten value, which is reported below.
+  } catch (const std::exception&) {
+    return false;
   }
-  for (const CheckedOutput& output : outputs) {
-    if (const auto position = output.find_omission(kSignalingNanMarker)) on_omission(*output.field, *position);
+}
+
+/// Runs `write_outputs` on one marker after another, for as long as needs_next(marker) holds for the result. Returns
+/// true if it has held after the last, whose bits then mark the unwritten values.
+bool run_on_markers(std::span<CheckedOutput> outputs, const OutputWriter& write_outputs,
+                    const std::function<bool(std::uint64_t marker)>& needs_next) {
+  std::uint64_t former_bits = kMarkers.front().bits;
+  for (CheckedOutput& output : outputs)
+    output.marked_values.assign(output.field->count_values(output.array_box), former_bits);
+  bool has_completed_run = false;
+  for (const Marker& marker : kMarkers) {
+    for (CheckedOutput& output : outputs) {
+      for (std::uint64_t& value : output.marked_values) value = value == former_bits ? marker.bits : 0;
+    }
+    former_bits = marker.bits;
+    has_completed_run = try_run(outputs, marker, write_outputs) || has_completed_run;
+    if (has_completed_run && !needs_next(marker.bits)) return false;
   }
+  return has_completed_run;
 }
 
 /// The indices of `field` for which is_in_shape holds.
@@ -141,10 +156,11 @@ std::vector<Box> list_shape_boxes(const FieldSpec& field, const RegionShape& sha
   return boxes;
 }
 
-void check_outside_of_shape(const PatchStage& stage, const RegionShape& shape, const CheckedOutput& output) {
+void check_outside_of_shape(const PatchStage& stage, const RegionShape& shape, const CheckedOutput& output,
+                            std::uint64_t marker) {
   const FieldSpec& field = *output.field;
   for_each_value(field, [&](std::size_t offset, const Index& index, int component) {
-    if (output.marked_values[offset] == kSubnormalMarker || is_in_shape(field, shape, index)) return;
+    if (output.marked_values[offset] == marker || is_in_shape(field, shape, index)) return;
     throw Error(
         fmt::format("kernel '{}' wrote field '{}' outside its task's boxes, at {}; loop over get_boxes, or remove "
                     "set_interior_task_count",
@@ -198,15 +214,18 @@ void check_written_cells(const PatchStage& stage, const RegionShape& shape, std:
     checked_outputs.push_back(std::move(output));
   }
   if (!needs_run) return;
-  for (CheckedOutput& output : checked_outputs)
-    output.marked_values.assign(output.field->count_values(output.array_box), kSubnormalMarker);
-  run_on_markers(checked_outputs, run_kernel);
+  const auto needs_next = [&](std::uint64_t marker) {
+    for (const CheckedOutput& output : checked_outputs) {
+      if (checks_outside) check_outside_of_shape(stage, shape, output, marker);
+    }
+    const auto has_omission = [&](const CheckedOutput& output) { return output.find_omission(marker).has_value(); };
+    return checks_outside || std::ranges::any_of(checked_outputs, has_omission);
+  };
+  if (!run_on_markers(checked_outputs, run_kernel, needs_next)) return;
   for (const CheckedOutput& output : checked_outputs) {
-    if (checks_outside) check_outside_of_shape(stage, shape, output);
+    if (const auto position = output.find_omission(kMarkers.back().bits))
+      throw_unwritten_value(stage, *output.field, position->index, position->component);
   }
-  report_omissions(checked_outputs, run_kernel, [&](const FieldSpec& field, const ValuePosition& position) {
-    throw_unwritten_value(stage, field, position.index, position.component);
-  });
 }
 
 void check_written_fluxes(const PatchStage& stage, const FieldSpec& flux, const Box& faces, bool has_face_loop,
@@ -219,43 +238,36 @@ void check_written_fluxes(const PatchStage& stage, const FieldSpec& flux, const 
   };
   if (skips_wall(false)) checked_faces.lower[axis] = std::max(faces.lower[axis], 1);
   if (skips_wall(true)) checked_faces.upper[axis] = std::min(faces.upper[axis], flux.owned_box.upper[axis] - 1);
-  std::array outputs{CheckedOutput{&flux,
-                                   faces,
-                                   {checked_faces},
-                                   WriteRequirement::kWholeComponents,
-                                   std::vector(flux.count_values(faces), kSubnormalMarker)}};
-  run_on_markers(outputs, compute_flux);
-  report_omissions(outputs, compute_flux, [&](const FieldSpec& field, const ValuePosition& position) {
-    throw Error(fmt::format(
-        "flux update '{}' wrote the flux along axis {} only in part, so it became zero at {}; loop with "
-        "for_each_face(axis, ...), and set every face, also those whose flux is 0",
-        stage.get_operation().name, axis, describe_index(stage, field, position.index, position.component)));
-  });
+  CheckedOutput output{&flux, faces, {checked_faces}, WriteRequirement::kWholeComponents};
+  const auto has_omission = [&](std::uint64_t marker) { return output.find_omission(marker).has_value(); };
+  if (!run_on_markers({&output, 1}, compute_flux, has_omission)) return;
+  const auto [index, component] = output.find_omission(kMarkers.back().bits).value();
+  throw Error(
+      fmt::format("flux update '{}' wrote the flux along axis {} only in part, so it became zero at {}; loop with "
+                  "for_each_face(axis, ...), and set every face, also those whose flux is 0",
+                  stage.get_operation().name, axis, describe_index(stage, flux, index, component)));
 }
 
 void check_initial_faces(const PatchStage& stage, const FieldSpec& field, ConstBytes values,
                          const OutputWriter& initialize) {
   const int axis = field.face_axis.value();
   const int upper_face = field.owned_box.upper[axis] - 1;
-  std::array outputs{CheckedOutput{&field, field.owned_box, {}, WriteRequirement::kEveryValue}};
-  const auto find_markers = [&](std::span<const std::uint64_t> words, std::uint64_t marker, int component, int layer) {
-    outputs[0].boxes = {get_layer(field.owned_box, axis, layer)};
-    return outputs[0].find_markers(words, marker, component);
-  };
+  CheckedOutput output{&field, field.owned_box, {}, WriteRequirement::kEveryValue};
   for (int component = 0; component < field.component_count; ++component) {
-    if (!find_markers(view_as<std::uint64_t>(values), 0, component, upper_face - 1).has_other_value ||
-        find_markers(view_as<std::uint64_t>(values), 0, component, upper_face).has_other_value) {
-      continue;
-    }
-    outputs[0].marked_values.assign(field.count_values(field.owned_box), kSubnormalMarker);
-    run_on_markers(outputs, initialize);
-    const auto [first, has_other_value] =
-        find_markers(outputs[0].marked_values, kSubnormalMarker, component, upper_face);
-    if (has_other_value) continue;
+    const auto is_layer_equal = [&](std::span<const std::uint64_t> words, int layer, std::uint64_t bits) {
+      output.boxes = {get_layer(field.owned_box, axis, layer)};
+      return !output.find_markers(words, bits, component).has_other_value;
+    };
+    const auto words = view_as<std::uint64_t>(values);
+    if (is_layer_equal(words, upper_face - 1, 0) || !is_layer_equal(words, upper_face, 0)) continue;
+    const auto is_unwritten = [&](std::uint64_t marker) {
+      return is_layer_equal(output.marked_values, upper_face, marker);
+    };
+    if (!run_on_markers({&output, 1}, initialize, is_unwritten)) continue;
     throw Error(
         fmt::format("the initializer wrote the face field '{}' only in part, so it stayed zero at {}; loop with "
                     "for_each_face({}, ...), which includes the patch's upper faces",
-                    field.name, describe_index(stage, field, first.value().index, component), axis));
+                    field.name, describe_index(stage, field, shift_index({}, axis, upper_face), component), axis));
   }
 }
 

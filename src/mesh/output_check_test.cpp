@@ -102,6 +102,25 @@ TEST_F(OutputCheck, AcceptsAKernelThatAccumulatesAndReadsItsOutput) {
   EXPECT_EQ(run_simulation(simulation, 1).back().commit.reductions.at(0).values[0], 300);
 }
 
+TEST_F(OutputCheck, AcceptsAKernelThatValidatesASubnormalInput) {
+  simulation.set_initializer(create_profile_kernel(state, [](const Point&) { return 1e-310; }));
+  add_writer(simulation.add_field("sum"), [this](Region& region, const OutputView& output, const Index& cell) {
+    if (!(region.read(state)(cell) > 0)) throw Error("the state is not positive");
+    output(cell) += 0.0 * cell[0];
+  }).reads_local(state);
+  EXPECT_EQ(get_error(), "");
+}
+
+TEST_F(OutputCheck, AcceptsARunningMaximumOrMinimumFromZero) {
+  for (const double sign : {1.0, -1.0}) {
+    add_writer(state, [=](Region&, const OutputView& output, const Index& cell) {
+      const double value = cell[0] - 4.5;
+      if (sign * value > sign * output(cell)) output(cell) = value;
+    });
+  }
+  EXPECT_EQ(get_error(), "");
+}
+
 TEST_F(OutputCheck, CoversAPayloadKernelAndChangesItsPayloadOnce) {
   bool skips_cell = false;
   const auto count_step = [&](Region& region) {

@@ -1,5 +1,7 @@
 #include "mesh/region.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "mesh/index_check.h"
 #include "mesh/output_check.h"
 
@@ -56,6 +58,11 @@ void repeat_initializer(PatchStage stage, PatchEditor& patch, Field field, Mutab
     const ConstBytes bytes = patch.read_block(block);
     backups.emplace_back(block, std::vector(bytes.begin(), bytes.end()));
   };
+  const absl::Cleanup restore_blocks = [&] {
+    for (const auto& [block, bytes] : backups) {
+      if (!bytes.empty()) std::ranges::copy(bytes, patch.write_block(block).begin());
+    }
+  };
   save_block(kPayloadBlock);
   for (const Field other : stage.program.persistent_fields) {
     save_block(get_current_block(other));
@@ -64,9 +71,6 @@ void repeat_initializer(PatchStage stage, PatchEditor& patch, Field field, Mutab
   std::ranges::copy(values, patch.write_block(get_current_block(field)).begin());
   edit_new_patch(stage, patch, stage.program.initializer);
   std::ranges::copy(patch.read_block(get_current_block(field)), values.begin());
-  for (const auto& [block, bytes] : backups) {
-    if (!bytes.empty()) std::ranges::copy(bytes, patch.write_block(block).begin());
-  }
 }
 
 }  // namespace

@@ -18,6 +18,14 @@ WallFunctionPointer find_wall_pointer(const FieldSpec& field) {
   return pointer == nullptr ? nullptr : *pointer;
 }
 
+bool is_known_equal_wall(const FieldSpec& left, const FieldSpec& right) {
+  const auto normalize_wall = [](const FieldSpec& field) {
+    const WallFunctionPointer wall = find_wall_pointer(field);
+    return wall == detail::reflect_by_default ? reflect_even : wall;
+  };
+  return normalize_wall(left) != nullptr && normalize_wall(left) == normalize_wall(right);
+}
+
 bool has_walls(const Topology& topology) {
   const MeshOptions& options = topology.get_options();
   return !options.connections.empty() ||
@@ -141,12 +149,10 @@ class StageInheritance {
   }
 
   void inherit_wall() {
-    if (find_wall_pointer(stage_) != reflect_even || !has_walls(program_.topology)) return;
+    if (find_wall_pointer(stage_) != detail::reflect_by_default || !has_walls(program_.topology)) return;
     const FieldSpec& state = get_spec(states_.front());
     if (stage_.halo_width > 0) {
-      check_unambiguous("wall", [&](const FieldSpec& spec) {
-        return find_wall_pointer(spec) == nullptr || find_wall_pointer(spec) != find_wall_pointer(state);
-      });
+      check_unambiguous("wall", [&](const FieldSpec& spec) { return !is_known_equal_wall(spec, state); });
     }
     stage_.wall = state.wall;
   }

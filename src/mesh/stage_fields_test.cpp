@@ -119,6 +119,18 @@ TEST_F(AmbiguousStage, IsAcceptedIfItsStatesHaveOneWall) {
   EXPECT_NO_THROW(static_cast<void>(simulation.get_configuration()));
 }
 
+TEST_F(AmbiguousStage, KeepsAnExplicitEvenWall) {
+  const Field stage = simulation.add_field("stage", {.halo_width = 1, .wall = reflect_even});
+  const Field state = add_state("velocity", {.halo_width = 1, .wall = reflect_odd}, stage);
+  simulation.set_initializer(create_profile_kernel(state, [](const Point&) { return 1.0; }));
+  double ghost_ratio = 0;
+  simulation
+      .add_kernel("read", [&](Region& region) { ghost_ratio = region.read(stage)(-1, 0) / region.read(stage)(0, 0); })
+      .reads(stage);
+  static_cast<void>(run_simulation(simulation, 1));
+  EXPECT_EQ(ghost_ratio, 1);
+}
+
 TEST_F(AmbiguousStage, IsRefusedWithAnotherVolumeWeight) {
   const Field stage = simulation.add_field("stage", {.volume_weight = [](const Point&, const Point&) { return 1.0; }});
   add_state("density", {.halo_width = 1, .volume_weight = get_radius}, stage);

@@ -14,6 +14,9 @@ and the update then used that of its output.
 | Replace all options of a stage by the state's. | Breaks the edge example, whose stages have boundary kernels of their own. |
 | **Inherit each option that the stage leaves at its default, when the program is compiled.** | Chosen. The order of the calls does not matter. |
 
+The default `wall` was `reflect_even` itself, so a stage that asked for it got its state's wall instead, as a model tester found. The default is now another
+function with the same values. An explicit `kLimited` still cannot be told from the default, and yields to the state's prolongation.
+
 An inherited boundary kernel gets the stage when it reads the state. A `transform` selects fields by their handles, so it cannot be
 inspected. The first version always passed the state's handle. That breaks a program whose "state" is a saved copy, and whose
 transform knows only the field that it updates. So the transform is called with the stage's handle first, and with the state's only if

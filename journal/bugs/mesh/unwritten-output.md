@@ -28,9 +28,15 @@ declared field, as after an early `return`, has written nothing; that is tested 
 ## The marker
 
 `reference --check` used a signaling NaN. In every run that would break valid kernels that read back what they accumulate: they may
-throw, index with it or never converge. The marker is now a subnormal under the denormals-are-zero mode. It computes and compares as 0,
-and any arithmetic on it, even `+= 0`, replaces it. Only what survives is confirmed with the NaN, which covers other threads,
-processors without that mode, and kernels that set their own.
+throw, index with it or never converge.
+
+The second version used a subnormal under the denormals-are-zero mode, which computes as 0. A model tester broke it twice. The mode also changes the
+kernel's inputs, so one that required a positive density threw in the tail of a Gaussian. And a running maximum from zero was refused or not
+according to the instructions that the compiler chose.
+
+Now a value counts as unwritten only if it survives five markers, each tried only where the earlier ones survived: the subnormal in the
+normal mode, the same as zero, -1e30, 1e30 and the NaN. A kernel that assigns its values needs only the first. An exception in these runs is
+ignored, since the real run has succeeded.
 
 ## Which programs rely on the zeros
 
@@ -60,6 +66,9 @@ Millions of instructions under callgrind, for `reference` on 64 patches of 16^3 
 
 So a run pays for up to one more step per level, and each audit of a flux update for one more call. The shock tube first seemed to take 41% more. That
 compared a unity build, in which its flux functions are inlined, with an ordinary one.
+
+**Refused although valid.** `output = condition ? value : output`, with a condition that the output does not decide, stores what it has loaded. No marker
+can tell that from `if (condition) output = value`, so it needs the first loop too.
 
 **Not found.** An omission that begins in a later execution is found only by an audit or by `reference --check`.
 
