@@ -17,20 +17,20 @@ inflated by that load. Times for an idle machine are computed from them, and are
 | Unit tests under ASan | over 4,000 | `BrokenLinkCostsNoEpoch`, about 430 core-seconds. |
 | clang-tidy | 5,900, extrapolated from 16 files | |
 
-With the sanitizer builds, that is about 19,000 core-seconds, or 10 minutes of 32 cores. So caches alone cannot meet the goal on a new machine,
-and a full overlap can.
+From these parts I predicted 19,000 core-seconds, but a whole run measured 26,200, or 13.6 minutes of 32 cores. So with empty caches, the goal needs
+every core busy throughout, and little margin remains.
 
 ## Each change by itself
 
 | change | gain |
 |---|---|
-| Concurrent stages | The total is the longest chain instead of the sum. That chain is the ASan build, its longest test, and the tests of memory bounds: an estimated 12 to 13 minutes cold, and 10 warm. |
+| Concurrent stages | With empty caches, processor time is the limit: an estimated 14 to 15 minutes instead of 37. With full caches it is the longest ASan test and then the tests of memory bounds: an estimated 10 minutes. |
 | 16 pytest processes instead of 8 | 693 s to 389 s, simulated from the measured durations. |
 | Slow tests first, handed out singly | 389 s to 335 s with 16 processes, but only 693 s to 664 s with 8. Simulated likewise. |
 | Tests of memory bounds run last, alone | Costs an estimated minute. Load has made them fail [before](bugs/engine/reduction-memory.md). |
 | ccache entries shared between checkouts | A release build in a new directory takes 200 core-seconds instead of 1,800. 130 of 133 compilations hit; the others contain the path of `workloads/`. |
 | Cached clang-tidy | An unchanged file is only preprocessed. `scripts/lint` on one source takes 1.1 core-seconds, configuration included, where a check takes 9 on average. |
-| One case per seed of `RandomWorkloadTest`, in 20 shards | The stencil tests no longer run in one process. Three of the 60 seeds take 45 to 71 s each, and start first. |
+| One process per seed of `RandomWorkloadTest` | Its 60 seeds ran in sequence. Under ASan, 8 shards still took up to 12 minutes, mostly in `fork`, whose cost grows with the heap that earlier seeds leave. Seed 47 took 155 s after others, and 54 s alone at a lower load. The three longest seeds take over 100 s alone. |
 | Release tests linked without line numbers | `build/` shrinks from 4.0 to 2.1 GB. |
 | ASan builds only the programs that it runs | 119 build steps instead of 210. `build-asan/` still has 7.8 GB, because reports need line numbers. |
 | Files of passed tests are removed | The end-to-end tests leave 31 MB instead of 18 GB. |
@@ -66,6 +66,11 @@ included file, and still resolves the include paths and `__has_include`. Only pa
   Single tests cost something too: module fixtures are set up in more processes, 310 s in all.
 - **A shell's background jobs ignore `SIGINT`**, and the processes under test would inherit that. `.ci/run` resets it.
 - **Removing a passed test's directory** would let pytest reuse its name, and `compute_reference` caches by path. The directory is only emptied.
+
+## A whole run under load
+
+One run with `JOBS=16` and almost empty caches got 12 cores on average. It passed in 35 minutes, and used 26,200 core-seconds. It preceded the equal
+priority of the builds and the process per seed. An earlier run of the end-to-end tests found one [test with a race](bugs/retention/live-snapshot.md).
 
 ## Not done
 

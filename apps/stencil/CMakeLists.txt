@@ -18,5 +18,7 @@ if(NUDGE_BUILD_TESTS)
   add_executable(stencil_test application_test.cpp model_test.cpp sensitivity_test.cpp workload_test.cpp)
   target_compile_definitions(stencil_test PRIVATE NUDGE_WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/workloads")
   target_link_libraries(stencil_test PRIVATE nudge_testing)
-  nudge_add_test(stencil stencil_test LABEL unit SHARD_COUNT 20)
+  nudge_add_test(stencil stencil_test LABEL unit SHARD_COUNT 2 ARGUMENTS --gtest_filter=-Seeds/*)
+  # One process per seed: the determinism check forks for each call, which is slow once ASan's heap has grown.
+  nudge_add_test(stencil_seed stencil_test LABEL unit SHARD_COUNT 60 ARGUMENTS --gtest_filter=Seeds/*)
 endif()
