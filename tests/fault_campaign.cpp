@@ -24,6 +24,7 @@ struct CampaignOptions {
   std::vector<std::string> fault_names;
   bool has_turnover = false;
   bool has_disk_faults = false;
+  bool has_paused_stop = false;
   bool has_archive = false;
 };
 
@@ -35,6 +36,7 @@ struct RunningSeed {
 int run_seed(const CampaignOptions& options, std::uint64_t seed) {
   FaultScenario scenario = options.has_turnover      ? generate_turnover_scenario(seed)
                            : options.has_disk_faults ? generate_disk_fault_scenario(seed)
+                           : options.has_paused_stop ? generate_paused_stop_scenario(seed)
                                                      : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
   FaultOptions& faults = scenario.simulation.faults;
@@ -115,6 +117,9 @@ int main(int argc, char** argv) {
   parser
       .add_flag("--disk-faults", options.has_disk_faults, "Read errors, and disks and machines that are lost for good")
       ->excludes("--fault-count", "--fault-kinds", "--turnover");
+  parser
+      .add_flag("--paused-stop", options.has_paused_stop, "A paused run is stopped, archived under faults and resumed")
+      ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults");
   CLI11_PARSE(parser, argc, argv);
   return options.replay_seed ? nudge::run_seed(options, *options.replay_seed) : nudge::run_campaign(options);
 }

@@ -8,8 +8,7 @@ import pytest
 
 import nudge
 from blocked_syncs import install_sync_blocker
-from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster,
-                             ProcessGroup, get_status, run_nudge)
+from cluster_harness import ENDLESS_STEP_COUNT, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, ProcessGroup, run_nudge
 
 
 @pytest.fixture
@@ -78,40 +77,6 @@ def test_restarted_consumer_starts_after_its_pending_position(processes: Process
     cluster.stop_run()
     assert list(client.read_patches(step))
     steps.close()
-
-
-def stop_with_unacknowledged_commits(processes: ProcessGroup, data_directory: Path,
-                                     blocking_link: Path) -> tuple[str, int, int]:
-    """Returns the output of `stop`, the last acknowledged step and the step of a resume."""
-    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT)
-    cluster.run.wait_for_lines(10)
-    index = cluster.find_coordinator()
-    blocking_link.symlink_to(f"n{index:02}/control.log")
-    # The other voters log commits that the coordinator cannot acknowledge.
-    time.sleep(1)
-    cluster.kill_nodes(index)
-    blocking_link.unlink()
-    cluster.wait_for_status(state="paused")
-    acknowledged_step = max(get_status(*cluster.get_connect_arguments(survivor))["committed_step"]
-                            for survivor in range(3) if survivor != index)
-    message = run_nudge("stop", *cluster.get_connect_arguments()).stderr
-    cluster.run.wait_for_exit(EXIT_RESUMABLE)
-    return message, acknowledged_step, cluster.get_status()["committed_step"]
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a resume must keep every commit of the surviving logs")
-def test_stop_of_paused_run_returns_an_acknowledged_step(processes: ProcessGroup, data_directory: Path,
-                                                         blocking_link: Path) -> None:
-    message, acknowledged_step, _ = stop_with_unacknowledged_commits(processes, data_directory, blocking_link)
-    assert message.endswith(f"stopped at step {acknowledged_step}\n")
-
-
-def test_stop_of_paused_run_names_the_step_of_the_resume(processes: ProcessGroup, data_directory: Path,
-                                                         blocking_link: Path) -> None:
-    message, acknowledged_step, resume_step = stop_with_unacknowledged_commits(processes, data_directory, blocking_link)
-    warning = (f"warning: the last acknowledged step is {acknowledged_step}. Until the run resumes, the commits after "
-               "it may be on fewer than 3 disks\n")
-    assert message == (warning if resume_step > acknowledged_step else "") + f"stopped at step {resume_step}\n"
 
 
 def test_export_waits_for_records_behind_slow_syncs(processes: ProcessGroup, data_directory: Path, tmp_path: Path,

@@ -1,6 +1,5 @@
 #include "archive/archive_mounts.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -11,8 +10,6 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxNamedMountCount = 4;
-/// Bounds the share of the time that listings take, whatever the size of the directory.
-constexpr Duration kListingLifetimePerEntry = std::chrono::microseconds(50);
 
 /// Has the encoding of one Buffer, but neither encoding nor decoding concatenates its pieces.
 struct ArchiveFileContent {
@@ -52,10 +49,52 @@ struct ArchiveMounts::FileReply {
   NUDGE_FIELDS(request_id, error_number, data)
 };
 
+class ArchiveMounts::DelegateDisk final : public Disk {
+ public:
+  DelegateDisk(ArchiveMounts& mounts, std::optional<NodeId> delegate) : mounts_(mounts), delegate_(delegate) {}
+
+  void read_entry_names(const std::string& subdirectory, const ReadCallback& callback) override {
+    send_request({Kind::kReadEntryNames, subdirectory}, callback);
+  }
+  void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override {
+    send_request({Kind::kRead, name, offset, size}, std::move(callback));
+  }
+  void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
+    send_change(Kind::kReplace, name, std::move(data), callback);
+  }
+  void create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) override {
+    send_change(Kind::kCreate, name, std::move(data), callback);
+  }
+  void remove(const std::string& name, WriteCallback callback) override {
+    send_change(Kind::kRemove, name, {}, callback);
+  }
+
+  std::vector<FileInfo> list_files() override { refuse_operation(); }
+  Buffer read_blocking(const std::string&, std::uint64_t, std::uint64_t) override { refuse_operation(); }
+  void write(const std::string&, std::uint64_t, BufferChain, WriteCallback) override { refuse_operation(); }
+  [[nodiscard]] std::uint64_t get_free_bytes() const override { refuse_operation(); }
+
+ private:
+  using Kind = FileRequest::Kind;
+
+  [[noreturn]] static void refuse_operation() { throw_error("the archive's delegate does not serve this operation"); }
+  void send_request(FileRequest request, ReadCallback callback) {
+    mounts_.send_file_request(delegate_.value_or(mounts_.get_delegate()), std::move(request), std::move(callback));
+  }
+  void send_change(Kind kind, const std::string& name, BufferChain data, const WriteCallback& callback) {
+    send_request({.kind = kind, .name = name, .data = {std::move(data)}},
+                 [callback](std::error_code error, const Buffer&) { callback(error); });
+  }
+
+  ArchiveMounts& mounts_;
+  std::optional<NodeId> delegate_;
+};
+
 ArchiveMounts::ArchiveMounts(StorageContext& context, const ReplicaStore& store)
     : context_(context),
       store_(store),
-      wave_(context.messenger, context.tree, std::bind_front(&ArchiveMounts::serve_request, this)) {
+      wave_(context.messenger, context.tree, std::bind_front(&ArchiveMounts::serve_request, this)),
+      disk_(std::make_unique<DelegateDisk>(*this, std::nullopt)) {
   context.messenger.subscribe<FileRequest>(std::bind_front(&ArchiveMounts::serve_file_request, this));
   context.messenger.subscribe<FileReply>([this](NodeId, const FileReply& reply) {
     if (const auto entry = callbacks_.extract(reply.request_id)) {
@@ -111,38 +150,10 @@ bool ArchiveMounts::select_delegate(const std::function<bool(NodeId)>& is_eligib
 
 void ArchiveMounts::rotate_delegate() { delegate_rank_ = (delegate_rank_ + 1) % context_.view->get_members().size(); }
 
-void ArchiveMounts::read_file(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
-                              Disk::ReadCallback callback) {
-  send_file_request({FileRequest::Kind::kRead, name, offset, size_bytes}, std::move(callback));
-}
-
-void ArchiveMounts::replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback,
-                                 bool is_exclusive) {
-  const FileRequest::Kind kind = is_exclusive ? FileRequest::Kind::kCreate : FileRequest::Kind::kReplace;
-  send_file_request({.kind = kind, .name = name, .data = {data}},
-                    [callback](std::error_code error, const Buffer&) { callback(error); });
-}
+std::shared_ptr<Disk> ArchiveMounts::pin_delegate() { return std::make_shared<DelegateDisk>(*this, get_delegate()); }
 
 void ArchiveMounts::read_owner_manifest(Disk::ReadCallback callback) {
-  send_file_request({FileRequest::Kind::kReadOwner}, std::move(callback));
-}
-
-Step find_newest_listed_step(const Buffer& names) {
-  const std::string text(reinterpret_cast<const char*>(names.get_bytes().data()), names.size());
-  Step step;
-  for (const auto name : absl::StrSplit(text, '\0'))
-    step = std::max(step, parse_manifest_name(std::string(name)).value_or(Step{}));
-  return step;
-}
-
-void ArchiveMounts::find_newest_step(const std::function<void(std::error_code, Step)>& callback) {
-  const TimePoint now = context_.platform.clock.get_time();
-  if (now < listing_expiry_time_) return callback({}, newest_listed_step_);
-  send_file_request({FileRequest::Kind::kReadEntryNames}, [=, this](std::error_code error, const Buffer& names) {
-    newest_listed_step_ = find_newest_listed_step(names);
-    listing_expiry_time_ = now + kListingLifetimePerEntry * std::ranges::count(names.get_bytes(), std::byte{0});
-    callback(error, newest_listed_step_);
-  });
+  send_file_request(get_delegate(), {FileRequest::Kind::kReadOwner}, std::move(callback));
 }
 
 std::string ArchiveMounts::describe_run_difference(const ArchiveManifest& manifest) const {
@@ -150,15 +161,10 @@ std::string ArchiveMounts::describe_run_difference(const ArchiveManifest& manife
   return describe_owner_difference(manifest, create_run_key(control.get_run_identity(), control.get_variables()));
 }
 
-void ArchiveMounts::remove_file(const std::string& name, const Disk::WriteCallback& callback) {
-  send_file_request({FileRequest::Kind::kRemove, name},
-                    [callback](std::error_code error, const Buffer&) { callback(error); });
-}
-
-void ArchiveMounts::send_file_request(FileRequest request, Disk::ReadCallback callback) {
+void ArchiveMounts::send_file_request(NodeId delegate, FileRequest request, Disk::ReadCallback callback) {
   request.request_id = ++request_count_;
   callbacks_.emplace(request.request_id, std::move(callback));
-  context_.messenger.send(get_delegate(), request);
+  context_.messenger.send(delegate, request);
 }
 
 void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request) {
@@ -179,7 +185,7 @@ void ArchiveMounts::serve_file_request(NodeId source, const FileRequest& request
     case FileRequest::Kind::kRemove:
       return context_.archive->remove(request.name, send_reply);
     case FileRequest::Kind::kReadEntryNames:
-      return context_.archive->read_entry_names(send_reply);
+      return context_.archive->read_entry_names(request.name, send_reply);
     case FileRequest::Kind::kReadOwner:
       try {
         const std::optional<ArchiveManifest> owner = find_owner_manifest(*context_.archive);
@@ -195,11 +201,11 @@ void ArchiveMounts::serve_request(const ArchiveRequest& request, const ArchiveRe
   const NodeId self = context_.messenger.get_self();
   if (request.excludes(self)) return callback({});
   if (context_.archive == nullptr) return callback({.errors = {{self, "the node was started without --archive"}}});
-  if (request.kind == ArchiveRequest::Kind::kVerifyParts) return verify_archive_parts(context_, request, callback);
+  if (request.kind == ArchiveRequest::Kind::kVerifyParts) return verify_member_parts(context_, request, callback);
   // No part is written to the empty directory under an unmounted file system.
   probe_own_mount(request.is_tentative, context_.bind_to_epoch([this, request, callback](ArchiveResult probe) {
     if (request.kind != ArchiveRequest::Kind::kWritePart || !probe.errors.empty()) return callback(std::move(probe));
-    write_archive_part(context_, store_, request, context_.bind_to_epoch([this, callback](ArchiveResult result) {
+    write_member_part(context_, store_, request, context_.bind_to_epoch([this, callback](ArchiveResult result) {
       has_write_failed_ = !result.errors.empty();
       callback(std::move(result));
     }));

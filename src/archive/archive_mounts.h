@@ -1,7 +1,7 @@
 // The members' mounts of the archive. Any of them may fail, the root's included.
 #pragma once
 
-#include "archive/archive_parts.h"
+#include "archive/member_requests.h"
 #include "collective/tree_request.h"
 #include "storage/messages.h"
 
@@ -31,19 +31,13 @@ class ArchiveMounts {
   /// After a failure that the delegate's mount may have caused.
   void rotate_delegate();
 
-  // As the methods of Disk, on the delegate.
-  void read_file(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes, Disk::ReadCallback callback);
-  /// See Disk::create_exclusively for `is_exclusive`.
-  void replace_file(const std::string& name, const BufferChain& data, const Disk::WriteCallback& callback,
-                    bool is_exclusive = false);
+  /// The asynchronous methods of Disk that act on whole files, and `read`, on whichever member is the delegate.
+  [[nodiscard]] Disk& get_disk() { return *disk_; }
+  /// The same on the present delegate, for operations that rely on a check of its mount.
+  [[nodiscard]] std::shared_ptr<Disk> pin_delegate();
   /// Passes the encoded result of find_owner_manifest, or no bytes. Blocks the delegate, so it is only for a directory
   /// without a usable identity file.
   void read_owner_manifest(Disk::ReadCallback callback);
-  /// Passes the newest step that has a manifest, or zero. The result for a large directory may be seconds old, and
-  /// `callback` may then run inside the call.
-  void find_newest_step(const std::function<void(std::error_code, Step)>& callback);
-  void remove_file(
-      const std::string& name, const Disk::WriteCallback& callback = [](std::error_code) {});
 
   /// Empty if `manifest`, of a step or the identity file, may be of this run.
   [[nodiscard]] std::string describe_run_difference(const ArchiveManifest& manifest) const;
@@ -51,29 +45,26 @@ class ArchiveMounts {
  private:
   struct FileRequest;
   struct FileReply;
+  class DelegateDisk;
 
-  void send_file_request(FileRequest request, Disk::ReadCallback callback);
+  void send_file_request(NodeId delegate, FileRequest request, Disk::ReadCallback callback);
   void serve_file_request(NodeId source, const FileRequest& request);
   void serve_request(const ArchiveRequest& request, const ArchiveResultCallback& callback);
   void probe_own_mount(bool is_tentative, const ArchiveResultCallback& callback);
   void probe_write_access(const Disk::WriteCallback& callback);
 
   StorageContext& context_;
-  Step newest_listed_step_;
-  TimePoint listing_expiry_time_;
   const ReplicaStore& store_;
   TreeRequest<ArchiveRequest, ArchiveResult, create_traits(StorageMessage::kArchiveRequest)> wave_;
   bool has_seen_identity_ = false;
   bool has_write_failed_ = false;
 
   // On the root.
+  std::unique_ptr<Disk> disk_;
   NodeErrors failures_;
   Rank delegate_rank_ = 0;
   std::uint64_t request_count_ = 0;
   std::map<std::uint64_t, Disk::ReadCallback> callbacks_;  ///< By request id.
 };
-
-/// Of the manifests in `names`, a result of Disk::read_entry_names.
-[[nodiscard]] Step find_newest_listed_step(const Buffer& names);
 
 }  // namespace nudge

@@ -1,8 +1,8 @@
 #include "archive/archive_parts.h"
 
 #include <algorithm>
-#include <set>
 
+#include "archive/archive_files.h"
 #include "storage/join.h"
 #include "storage/record_compressor.h"
 
@@ -11,27 +11,26 @@ namespace {
 
 constexpr double kPartReadBytesPerSecond = 128 << 20;
 
-/// Zero once the run has ended, as no computation competes then.
-Duration compute_transfer_delay(const StorageContext& context, std::uint64_t size_bytes, double bytes_per_second) {
-  return from_seconds(context.has_run_ended() ? 0 : static_cast<double>(size_bytes) / bytes_per_second);
+Duration compute_transfer_delay(const PartTransfer& transfer, std::uint64_t size_bytes, double bytes_per_second) {
+  return from_seconds(transfer.is_rate_limited() ? static_cast<double>(size_bytes) / bytes_per_second : 0);
 }
 
 /// Lives until its last asynchronous operation ends.
 class PartWriter : public std::enable_shared_from_this<PartWriter> {
  public:
-  PartWriter(StorageContext& context, Step step, CatalogPointer catalog, ArchiveResultCallback callback)
-      : context_(context),
-        epoch_(context.view->get_epoch()),
+  PartWriter(PartTransfer transfer, const SegmentId& segment, CatalogPointer catalog,
+             std::function<void(WrittenPart)> callback)
+      : transfer_(std::move(transfer)),
         catalog_(std::move(catalog)),
         listing_(catalog_->list_records()),
         callback_(std::move(callback)),
-        encoder_({context.messenger.get_self(), context.platform.process.generate_random()}, {}),
-        part_{format_part_name(step, encoder_.get_id()), encoder_.get_id()} {
+        encoder_(segment, {}),
+        part_{format_part_name(transfer_.step, segment), segment} {
     compressor_.set_stored_byte_seconds(1 / kPartWriteBytesPerSecond);
   }
 
   void copy_next_records() {
-    if (context_.view->get_epoch() != epoch_) error_ = "the epoch ended";
+    if (transfer_.is_cancelled()) error_ = "the write was cancelled";
     if (!error_.empty() || next_index_ == listing_.size()) return finish_part();
     std::vector<PatchId> patches;
     std::uint64_t size_bytes = 0;
@@ -52,10 +51,10 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
       part_.patches.last = record.patch;
       tally_.add_record(summarize_record(record));
     }
-    const Duration delay = compute_transfer_delay(context_, size_bytes, kPartWriteBytesPerSecond);
+    const Duration delay = compute_transfer_delay(transfer_, size_bytes, kPartWriteBytesPerSecond);
     std::vector<EncodedBatch> batches = encoder_.encode_records(records);
     const auto join = create_join(batches.size(), [self = shared_from_this(), delay] {
-      self->context_.platform.clock.start_timer(delay, [self] { self->copy_next_records(); });
+      self->transfer_.clock.start_timer(delay, [self] { self->copy_next_records(); });
     });
     for (EncodedBatch& batch : batches) write_batch(std::move(batch), join);
   }
@@ -64,12 +63,13 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   void write_batch(EncodedBatch batch, const std::function<void()>& join) {
     const BatchLocation location = batch.location;
     if (location.record_count > 0) part_.batches.push_back(location);
-    Disk& archive = *context_.archive;
+    Disk& archive = transfer_.archive;
     archive.write(part_.file_name, location.offset, std::move(batch.bytes), [this, join](std::error_code error) {
       if (error) error_ = fmt::format("cannot write {}: {}", part_.file_name, error.message());
     });
     archive.read(part_.file_name, location.offset, location.get_end_offset() - location.offset,
-                 [this, location, join](std::error_code, const Buffer& bytes) {
+                 [this, location, join](std::error_code error, const Buffer& bytes) {
+                   if (error_.empty() && error) error_ = describe_read_error(part_.file_name, error);
                    if (error_.empty() && !is_batch_intact(part_.segment, location, bytes)) {
                      error_ = fmt::format("{} is corrupt when read back", part_.file_name);
                    }
@@ -78,17 +78,16 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   }
 
   void finish_part() {
-    if (error_.empty()) return callback_(tally_.record_count == 0 ? ArchiveResult{} : ArchiveResult{{part_}, tally_});
-    context_.archive->remove(part_.file_name, [](std::error_code) {});
-    callback_({.errors = {{context_.messenger.get_self(), error_}}});
+    if (error_.empty()) return callback_({part_, tally_});
+    delete_parts(transfer_.archive, {part_});
+    callback_({.error = error_});
   }
 
-  StorageContext& context_;
-  Epoch epoch_;
+  PartTransfer transfer_;
   CatalogPointer catalog_;
   std::vector<ListedRecord> listing_;
-  ArchiveResultCallback callback_;
-  RecordCompressor compressor_{context_.get_block_layout};
+  std::function<void(WrittenPart)> callback_;
+  RecordCompressor compressor_{transfer_.get_block_layout};
   SegmentEncoder encoder_;
   ArchivePart part_;
   std::size_t next_index_ = 0;
@@ -99,12 +98,13 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
 /// Lives until its last asynchronous operation ends.
 class PartVerifier : public std::enable_shared_from_this<PartVerifier> {
  public:
-  PartVerifier(StorageContext& context, Step step, std::vector<PartExtent> parts, ArchiveResultCallback callback)
-      : context_(context), step_(step), parts_(std::move(parts)), callback_(std::move(callback)) {}
+  PartVerifier(PartTransfer transfer, std::vector<PartExtent> parts, DefectCallback callback)
+      : transfer_(std::move(transfer)), parts_(std::move(parts)), callback_(std::move(callback)) {}
 
   void verify_next_batch() {
+    if (transfer_.is_cancelled()) return callback_("the verification was cancelled");
     for (; !parts_.empty() && offset_ >= parts_.back().size_bytes; offset_ = 0) parts_.pop_back();
-    if (parts_.empty()) return callback_({});
+    if (parts_.empty()) return callback_("");
     read_bytes(kBatchHeaderBytes, [this](const Buffer& bytes) {
       const std::optional<BatchHeader> header = decode_batch_header({bytes});
       header && header->location.offset == offset_ ? verify_contents(header->location) : report_corruption();
@@ -116,79 +116,102 @@ class PartVerifier : public std::enable_shared_from_this<PartVerifier> {
     read_bytes(batch.get_end_offset() - batch.offset, [this, batch](const Buffer& bytes) {
       if (!is_batch_intact(parts_.back().segment, batch, bytes)) return report_corruption();
       offset_ = batch.get_end_offset();
-      context_.platform.clock.start_timer(
-          compute_transfer_delay(context_, bytes.size(), kPartReadBytesPerSecond),
-          context_.bind_to_epoch([self = shared_from_this()] { self->verify_next_batch(); }));
+      transfer_.clock.start_timer(compute_transfer_delay(transfer_, bytes.size(), kPartReadBytesPerSecond),
+                                  [self = shared_from_this()] { self->verify_next_batch(); });
     });
   }
 
   void read_bytes(std::uint64_t size_bytes, const std::function<void(const Buffer&)>& callback) {
     const auto on_read = [self = shared_from_this(), callback](std::error_code error, const Buffer& bytes) {
-      if (!error) return callback(bytes);
-      self->report_error(fmt::format("cannot read {}: {}", self->get_file_name(), error.message()));
+      error ? self->callback_(describe_read_error(self->get_file_name(), error)) : callback(bytes);
     };
-    context_.archive->read(get_file_name(), offset_, size_bytes, context_.bind_to_epoch(on_read));
+    transfer_.archive.read(get_file_name(), offset_, size_bytes, on_read);
   }
 
-  [[nodiscard]] std::string get_file_name() const { return format_part_name(step_, parts_.back().segment); }
-  void report_corruption() { report_error(fmt::format("{} is corrupt at offset {}", get_file_name(), offset_)); }
-  void report_error(const std::string& error) { callback_({.errors = {{context_.messenger.get_self(), error}}}); }
+  [[nodiscard]] std::string get_file_name() const { return format_part_name(transfer_.step, parts_.back().segment); }
+  void report_corruption() { callback_(fmt::format("{} is corrupt at offset {}", get_file_name(), offset_)); }
 
-  StorageContext& context_;
-  Step step_;
+  PartTransfer transfer_;
   std::vector<PartExtent> parts_;  ///< The last one is being read.
   std::uint64_t offset_ = 0;
-  ArchiveResultCallback callback_;
+  DefectCallback callback_;
 };
-
-std::vector<SegmentFile> select_own_share(const StorageContext& context, const ReplicaStore& store,
-                                          const ArchiveRequest& request) {
-  std::set<DiskId> member_disks;
-  for (const Member& member : context.view->get_members()) {
-    if (!request.excludes(member.id)) member_disks.insert(member.disk);
-  }
-  const DiskId own_disk = context.control.get_disk_id();
-  std::vector<SegmentFile> files;
-  for (const auto& [id, segment] : store.get_segments()) {
-    const ReplicaDisks& replicas = segment.get_replicas();
-    const auto first = std::ranges::find_if(replicas, [&](DiskId disk) { return member_disks.contains(disk); });
-    if (!request.includes_all_copies && first != replicas.end() && *first != own_disk) continue;
-    if (auto file = select_step_batches(segment, request.step, own_disk)) files.push_back(std::move(*file));
-  }
-  return files;
-}
 
 }  // namespace
 
-void ArchiveResult::merge_result(ArchiveResult other) {
-  std::ranges::move(other.parts, std::back_inserter(parts));
-  tally += other.tally;
-  errors.merge(other.errors);
-  std::ranges::copy(other.readers, std::back_inserter(readers));
-  has_lost_identity |= other.has_lost_identity;
+std::vector<PartExtent> list_part_extents(const std::vector<ArchivePart>& parts) {
+  std::vector<PartExtent> extents;
+  extents.reserve(parts.size());
+  for (const ArchivePart& part : parts) extents.push_back({part.segment, part.get_size_bytes()});
+  return extents;
 }
 
-void write_archive_part(StorageContext& context, const ReplicaStore& store, const ArchiveRequest& request,
-                        ArchiveResultCallback callback) {
+void write_part(PartTransfer transfer, const SegmentId& segment, CatalogPointer catalog,
+                std::function<void(WrittenPart)> callback) {
+  std::make_shared<PartWriter>(std::move(transfer), segment, std::move(catalog), std::move(callback))
+      ->copy_next_records();
+}
+
+void verify_parts(PartTransfer transfer, std::vector<PartExtent> parts, DefectCallback callback) {
+  std::make_shared<PartVerifier>(std::move(transfer), std::move(parts), std::move(callback))->verify_next_batch();
+}
+
+void find_missing_parts(Disk& archive, const std::vector<ArchivePart>& parts, InspectionDepth depth,
+                        const std::function<void(const NodeErrors&)>& callback) {
+  const auto errors = std::make_shared<NodeErrors>();
+  const auto join = create_join(parts.size(), [errors, callback] { callback(*errors); });
+  for (const ArchivePart& part : parts) {
+    const std::uint64_t end_offset = part.get_size_bytes();
+    const std::uint64_t size_bytes = depth <= InspectionDepth::kMetadata || end_offset == 0 ? 0 : 1;
+    const auto on_read = [=, name = part.file_name, writer = part.segment.writer](std::error_code error,
+                                                                                  const Buffer& bytes) {
+      const bool is_truncated = error ? error == std::errc::invalid_seek : bytes.size() != size_bytes;
+      if (error || is_truncated) {
+        (*errors)[writer] = fmt::format("cannot read {}: {}", name, is_truncated ? "it is truncated" : error.message());
+      }
+      join();
+    };
+    archive.read(part.file_name, end_offset - size_bytes, size_bytes, on_read);
+  }
+}
+
+RecordTally tally_records(const StepCatalog& catalog) {
+  RecordTally tally;
+  for (const ListedRecord& record : catalog.list_records()) tally.add_record(record);
+  return tally;
+}
+
+void find_missing_records(Disk& archive, const CommitRecord& commit, std::vector<ArchivePart> parts,
+                          const std::function<void(const std::string&, const std::string&)>& callback) {
+  const auto read_error = std::make_shared<std::string>();
+  const auto read_part = [&archive, read_error](const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
+                                                const std::function<void(Buffer)>& on_read) {
+    archive.read(name, offset, size_bytes, [=](std::error_code error, Buffer bytes) {
+      if (error) *read_error = describe_read_error(name, error);
+      on_read(std::move(bytes));
+    });
+  };
+  std::vector<SegmentFile> files = select_parts({.parts = std::move(parts)}, kAllPatches);
   StepCatalog::load_catalog(
-      std::make_shared<StepCatalog>(
-          request.step, select_own_share(context, store, request),
-          store.create_read_function(/*fails_if_stalled=*/true), [](const SegmentId&) {}, /*keeps_frames=*/true),
-      context.bind_to_epoch([&context, step = request.step, callback = std::move(callback)](CatalogPointer catalog) {
-        std::make_shared<PartWriter>(context, step, std::move(catalog), callback)->copy_next_records();
-      }));
+      std::make_shared<StepCatalog>(commit.step, std::move(files), read_part, [](const SegmentId&) {}),
+      [=](const CatalogPointer& catalog) {
+        if (tally_records(*catalog).matches_commit(commit)) return callback("", "");
+        callback(describe_loss(commit, list_summaries(catalog->list_records()), {}), *read_error);
+      });
 }
 
-void verify_archive_parts(StorageContext& context, const ArchiveRequest& request, ArchiveResultCallback callback) {
-  std::vector<NodeId> verifiers;
-  for (const Member& member : context.view->get_members()) {
-    if (!request.excludes(member.id)) verifiers.push_back(member.id);
-  }
-  std::vector<PartExtent> share;
-  for (std::size_t index = 0; index < request.parts.size(); ++index) {
-    if (verifiers[index % verifiers.size()] == context.messenger.get_self()) share.push_back(request.parts[index]);
-  }
-  std::make_shared<PartVerifier>(context, request.step, std::move(share), std::move(callback))->verify_next_batch();
+void delete_parts(Disk& archive, const std::vector<ArchivePart>& parts) {
+  for (const ArchivePart& part : parts) archive.remove(part.file_name, [](std::error_code) {});
+}
+
+void delete_parts_of_failed_write(Disk& archive, const std::string& name, std::error_code error,
+                                  const std::vector<ArchivePart>& parts, const std::function<void()>& callback) {
+  if (parts.empty() || error == std::errc::timed_out) return callback();
+  // The manifest is in place if only the sync of its directory has failed.
+  archive.read(name, 0, 0, [=, &archive](std::error_code read_error, const Buffer&) {
+    if (read_error == std::errc::no_such_file_or_directory) delete_parts(archive, parts);
+    callback();
+  });
 }
 
 }  // namespace nudge

@@ -37,7 +37,7 @@ void ArchiveValidator::create_identity(Step released_step, const std::function<v
     mounts_.probe_mounts(true, [=, this, creator = mounts_.get_delegate()](const ArchiveResult& probe) {
       if (is_majority(probe.readers)) return callback();
       mounts_.select_delegate([creator](NodeId id) { return id == creator; });
-      mounts_.remove_file(kArchiveIdentityName);
+      mounts_.get_disk().remove(kArchiveIdentityName, [](std::error_code) {});
       report_unmounted(probe);
     });
   };
@@ -68,7 +68,7 @@ void ArchiveValidator::validate_directory(Step released_step, const std::functio
     check_manifest_owner(
         [=, this] { owner ? write_identity(owner->variables, on_valid) : restore_identity(on_valid); });
   };
-  mounts_.read_file(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
+  mounts_.get_disk().read(kArchiveIdentityName, 0, kMaxManifestBytes, on_identity);
 }
 
 void ArchiveValidator::restore_identity(const std::function<void()>& callback) {
@@ -112,14 +112,14 @@ void ArchiveValidator::update_mark(Step released_step, bool is_replacement, cons
 void ArchiveValidator::remove_mark_if_restored(Step marked_step, const std::function<void()>& callback) {
   test_file_exists(format_manifest_name(marked_step), [=, this](bool has_marked_step) {
     is_unconfirmed_ = !has_marked_step && marked_step != Step{};
-    if (!is_unconfirmed_) mounts_.remove_file(kUnconfirmedArchiveName);
+    if (!is_unconfirmed_) mounts_.get_disk().remove(kUnconfirmedArchiveName, [](std::error_code) {});
     callback();
   });
 }
 
 void ArchiveValidator::read_mark_id(const std::function<void(const std::string&)>& callback) {
   constexpr std::uint64_t kMaxIdBytes = 128;
-  mounts_.read_file(kMarkIdName, 0, kMaxIdBytes, [=, this](std::error_code error, const Buffer& file) {
+  mounts_.get_disk().read(kMarkIdName, 0, kMaxIdBytes, [=, this](std::error_code error, const Buffer& file) {
     if (error && error != std::errc::no_such_file_or_directory)
       return on_error_({fmt::format("cannot read {}: {}", kMarkIdName, error.message())});
     callback(std::string(reinterpret_cast<const char*>(file.get_bytes().data()), file.size()));
@@ -152,13 +152,13 @@ void ArchiveValidator::write_identity(const Variables& variables, const std::fun
 
 void ArchiveValidator::write_file(const std::string& name, const BufferChain& data,
                                   const std::function<void()>& callback) {
-  mounts_.replace_file(name, data, [=, this](std::error_code error) {
+  mounts_.get_disk().replace(name, data, [=, this](std::error_code error) {
     error ? on_error_({fmt::format("cannot write {}: {}", name, error.message())}) : callback();
   });
 }
 
 void ArchiveValidator::test_file_exists(const std::string& name, const std::function<void(bool)>& callback) {
-  mounts_.read_file(name, 0, 0, [=, this](std::error_code error, const Buffer&) {
+  mounts_.get_disk().read(name, 0, 0, [=, this](std::error_code error, const Buffer&) {
     if (!error || error == std::errc::no_such_file_or_directory) return callback(!error);
     on_error_({fmt::format("cannot read {}: {}", name, error.message())});
   });

@@ -2,20 +2,9 @@
 #pragma once
 
 #include "archive/archive_mounts.h"
+#include "archive/archive_source.h"
 
 namespace nudge {
-
-struct ArchiveError {
-  enum class Kind : std::uint8_t {
-    kUnavailable,     ///< Concerns the whole directory, and may end.
-    kMissingRecords,  ///< The members lack records of one step.
-    kForeignRun,
-  };
-  std::string message;
-  Kind kind = Kind::kUnavailable;
-};
-
-using ArchiveErrorHandler = std::function<void(const ArchiveError&)>;
 
 /// For the root. An empty mount point, a new directory and a stale copy look alike, and the real archive may return.
 /// So a directory that lacks what the run has stored is marked *unconfirmed*, until an operator deletes the mark.

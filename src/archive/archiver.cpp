@@ -2,33 +2,17 @@
 
 #include <algorithm>
 
-#include "archive/archive_outcome.h"
 #include "storage/join.h"
 
 namespace nudge {
 namespace {
 
-using namespace std::chrono_literals;
-using Depth = ArchiveSteps::Depth;
-
-constexpr Duration kArchiveRetryInterval = 1s;
-constexpr Duration kMinMountProbeInterval = 5s;
-/// Bounds the load of the probes on the file server.
-constexpr Duration kMountProbeIntervalPerMember = 20ms;
 constexpr std::uint64_t kAuditedStepsPerProbe = 16;
 /// After an audit, probes start no other one for this multiple of its duration, so that a slow archive has time for
 /// writes.
 constexpr int kAuditPauseFactor = 3;
-/// After the end of the run.
-constexpr Duration kMinFinalRetryTime = 30s;
-/// Evicted nodes may hold the missing records. After a network outage, their links must time out and open again.
-constexpr Duration kMissingRecordsRetryTime = 90s;
 /// Each failure selects another delegate.
 constexpr std::uint32_t kMinFinalAttemptCount = 3;
-/// A lasting failure is logged this often. Its text changes with every kept step.
-constexpr Duration kArchiveWarningInterval = 60s;
-/// `status` warns of a kept step that has waited this long for its write.
-constexpr Duration kArchiveBacklogWarningDelay = 60s;
 constexpr std::size_t kScannedCommitsPerRead = 4096;
 
 std::string describe_unarchived_steps(const std::set<Step>& steps, const std::string& error) {
@@ -51,12 +35,17 @@ std::string describe_final_audit_timeout() {
          "step is archived. Repeat the command with a longer --wall-time, or use `verify --archive`";
 }
 
-Archiver::Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change)
+Archiver::Archiver(StorageContext& context, const ReplicaStore& store, const ArchiveTimeouts& timeouts,
+                   std::function<void()> on_retention_change)
     : context_(context),
+      timeouts_(timeouts),
       on_retention_change_(std::move(on_retention_change)),
       mounts_(context, store),
       validator_(context, mounts_, state_, std::bind_front(&Archiver::fail_job, this)),
-      steps_(context, mounts_, std::bind_front(&Archiver::fail_job, this)),
+      source_(context, mounts_, std::bind_front(&Archiver::validate_directory, this),
+              std::bind_front(&Archiver::fail_job, this)),
+      writer_(create_archive_environment(context.platform), timeouts_, mounts_.get_disk(), source_,
+              std::bind_front(&Archiver::fail_job, this)),
       probe_timer_(context.platform.clock, [this] {
         progress_.is_probe_due = true;
         progress_.awaits_retry = false;
@@ -119,11 +108,10 @@ bool Archiver::is_settled() const {
 }
 
 bool Archiver::is_kept(Step step) const {
-  const Retention& retention = context_.retention;
-  if (retention.get_target_state().is_pruned(step)) return false;
+  const RetentionState& retention = context_.retention.get_target_state();
   // A resume from the archive starts with a released step.
   const bool is_last_step = step == context_.committed_step && (progress_.end_time || step == progress_.released_step);
-  return is_last_step || retention.is_periodic(step) || retention.get_target_state().end_steps.contains(step.value);
+  return is_last_step ? !retention.is_pruned(step) : retention.is_kept(step);
 }
 
 Step Archiver::find_newest_released_step() const {
@@ -172,14 +160,14 @@ bool Archiver::has_final_audit_timed_out() const {
   return progress_.final_audit_start_time && progress_.audit_step_count > 0 && progress_.unchecked_steps.empty() &&
          progress_.incomplete_steps.empty() &&
          context_.platform.clock.get_time() >=
-             std::max(time_limit_, *progress_.final_audit_start_time + kMinFinalAuditTimeout);
+             std::max(time_limit_, *progress_.final_audit_start_time + timeouts_.min_final_audit);
 }
 
 bool Archiver::has_overdue_step() const {
   if (progress_.unchecked_steps.empty()) return false;
   const auto selection = progress_.selection_times.lower_bound(*progress_.unchecked_steps.begin());
   return selection != progress_.selection_times.end() &&
-         context_.platform.clock.get_time() - selection->second >= kArchiveBacklogWarningDelay;
+         context_.platform.clock.get_time() - selection->second >= timeouts_.backlog_warning_delay;
 }
 
 Step Archiver::select_unchecked_step() const {
@@ -202,18 +190,18 @@ void Archiver::note_end_of_run() {
 }
 
 void Archiver::select_kept_steps() {
-  steps_.read_commits(progress_.scanned_step + 1, kScannedCommitsPerRead,
-                      [this](const std::vector<CommitRecord>& commits) {
-                        for (const CommitRecord& commit : commits) {
-                          progress_.scanned_step = std::min(commit.step, context_.committed_step);
-                          if (commit.step > context_.committed_step || !is_kept(commit.step)) continue;
-                          state_.kept_steps.append_step(commit.step);
-                          state_.completed_epoch = {};
-                          if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
-                        }
-                        progress_.selection_times.emplace(progress_.scanned_step, context_.platform.clock.get_time());
-                        finish_job();
-                      });
+  writer_.read_commits(progress_.scanned_step + 1, kScannedCommitsPerRead,
+                       [this](const std::vector<CommitRecord>& commits) {
+                         for (const CommitRecord& commit : commits) {
+                           progress_.scanned_step = std::min(commit.step, context_.committed_step);
+                           if (commit.step > context_.committed_step || !is_kept(commit.step)) continue;
+                           state_.kept_steps.append_step(commit.step);
+                           state_.completed_epoch = {};
+                           if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
+                         }
+                         progress_.selection_times.emplace(progress_.scanned_step, context_.platform.clock.get_time());
+                         finish_job();
+                       });
 }
 
 void Archiver::probe_directory() {
@@ -234,7 +222,8 @@ void Archiver::probe_directory() {
 
 void Archiver::store_step(Step step) {
   progress_.current_step = step;
-  const auto on_stored = [this, step] {
+  const auto on_stored = [this, step](bool is_written) {
+    if (is_written) context_.log(LogLevel::kInfo, "archived step {}", step);
     progress_.unchecked_steps.erase(step);
     progress_.incomplete_steps.erase(step);
     auto& times = progress_.selection_times;
@@ -251,20 +240,13 @@ void Archiver::store_step(Step step) {
     finish_job();
   };
   const bool is_last_step = progress_.end_time && step == context_.committed_step;
-  const Depth depth = is_last_step || step == progress_.damaged_step ? Depth::kContents : Depth::kSizes;
-  const auto confirm_write = [=, this](const std::string& defect) {
-    if (!defect.empty()) return fail_job({defect});
-    context_.log(LogLevel::kInfo, "archived step {}", step);
-    on_stored();
-  };
-  inspect_step(step, depth, [=, this](const std::string& defect) {
-    if (defect.empty() || context_.retention.get_target_state().is_pruned(step)) return on_stored();
-    steps_.write_step(step, state_.kept_steps, [=, this] { inspect_step(step, Depth::kSizes, confirm_write); });
-  });
+  const InspectionDepth depth =
+      is_last_step || step == progress_.damaged_step ? InspectionDepth::kContents : InspectionDepth::kSizes;
+  writer_.store_step(step, state_.kept_steps, depth, on_stored);
 }
 
 void Archiver::release_step(Step step) {
-  inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+  inspect_step(step, InspectionDepth::kContents, [=, this](const std::string& defect) {
     validate_directory([=, this] {
       if (!defect.empty() && is_kept(step)) {
         context_.log(LogLevel::kWarning, "writing step {} to the archive again: {}", step, defect);
@@ -316,12 +298,12 @@ void Archiver::audit_steps() {
 }
 
 void Archiver::audit_step(Step step, const std::function<void(bool)>& callback) {
-  const Depth depth = progress_.is_final_audit ? Depth::kMetadata : Depth::kSample;
-  steps_.inspect_step(step, depth, [=, this](const std::string& defect) {
+  const InspectionDepth depth = progress_.is_final_audit ? InspectionDepth::kMetadata : InspectionDepth::kSample;
+  writer_.inspect_step(step, depth, [=, this](const std::string& defect) {
     if (!defect.empty() || !progress_.lost_steps.contains(step)) return callback(defect.empty());
     // The sample may have skipped the missing part.
-    steps_.inspect_step(step, Depth::kSizes,
-                        [callback](const std::string& size_defect) { callback(size_defect.empty()); });
+    writer_.inspect_step(step, InspectionDepth::kSizes,
+                         [callback](const std::string& size_defect) { callback(size_defect.empty()); });
   });
 }
 
@@ -354,7 +336,7 @@ void Archiver::start_final_audit() {
 void Archiver::verify_final_step(const std::function<void()>& callback) {
   const Step step = context_.committed_step;
   if (step > progress_.released_step || !is_kept(step)) return callback();
-  inspect_step(step, Depth::kContents, [=, this](const std::string& defect) {
+  inspect_step(step, InspectionDepth::kContents, [=, this](const std::string& defect) {
     defect.empty() ? void(progress_.lost_steps.erase(step)) : void(progress_.lost_steps.insert(step));
     state_.lost_steps = StepSet(progress_.lost_steps);
     callback();
@@ -368,7 +350,7 @@ void Archiver::finish_final_audit() {
   progress_.is_final_audit = false;
   progress_.awaits_retry = true;
   mounts_.rotate_delegate();
-  schedule_probe(kArchiveRetryInterval);
+  schedule_probe(timeouts_.retry_interval);
   finish_job();
 }
 
@@ -376,7 +358,7 @@ void Archiver::complete_archive() {
   validate_directory([this] {
     consumers_.sync_positions([this](const std::string& error) {
       if (!error.empty()) return fail_job({error});
-      write_outcome([this] {
+      writer_.write_outcome(context_.control.get_status(), [this] {
         state_.completed_epoch = context_.view->get_epoch();
         clear_error();
         finish_job();
@@ -385,22 +367,8 @@ void Archiver::complete_archive() {
   });
 }
 
-void Archiver::write_outcome(const std::function<void()>& callback) {
-  const RunStatus status = context_.control.get_status();
-  const ArchiveOutcome outcome{context_.committed_step, context_.control.get_settings().final_step,
-                               status.state == RunState::kFailed, status.reason};
-  // No step depends on the file, so an archive that is full or read-only is complete without it.
-  mounts_.replace_file(kArchiveOutcomeName, encode_archive_outcome(context_.control.get_run_identity(), outcome),
-                       [this, callback](std::error_code error) {
-                         if (error)
-                           context_.log(LogLevel::kWarning, "cannot write {}: {}", kArchiveOutcomeName,
-                                        error.message());
-                         callback();
-                       });
-}
-
-void Archiver::inspect_step(Step step, Depth depth, const ArchiveSteps::DefectCallback& callback) {
-  validate_directory([=, this] { steps_.inspect_step(step, depth, callback); });
+void Archiver::inspect_step(Step step, InspectionDepth depth, const DefectCallback& callback) {
+  validate_directory([=, this] { writer_.inspect_step(step, depth, callback); });
 }
 
 void Archiver::validate_directory(const std::function<void()>& callback) {
@@ -408,9 +376,7 @@ void Archiver::validate_directory(const std::function<void()>& callback) {
 }
 
 void Archiver::schedule_probe(Duration max_delay) {
-  const auto member_count = static_cast<std::int64_t>(context_.view->get_members().size());
-  const Duration interval = std::max(kMinMountProbeInterval, kMountProbeIntervalPerMember * member_count);
-  probe_timer_.start(std::min(interval, max_delay));
+  probe_timer_.start(std::min(timeouts_.get_probe_interval(context_.view->get_members().size()), max_delay));
 }
 
 void Archiver::clear_error() {
@@ -430,7 +396,7 @@ void Archiver::fail_job(const ArchiveError& error) {
   if (error.kind == ArchiveError::Kind::kForeignRun) return abandon_archive(error.message);
   const TimePoint now = context_.platform.clock.get_time();
   const bool lacks_records = error.kind == ArchiveError::Kind::kMissingRecords;
-  const Duration min_retry_time = lacks_records ? kMissingRecordsRetryTime : kMinFinalRetryTime;
+  const Duration min_retry_time = lacks_records ? timeouts_.missing_records_retry_time : timeouts_.min_final_retry_time;
   bool is_final = progress_.end_time && now >= *progress_.end_time + min_retry_time;
   if (lacks_records) {
     progress_.incomplete_steps[progress_.current_step] = error.message;
@@ -438,16 +404,17 @@ void Archiver::fail_job(const ArchiveError& error) {
     is_final &= progress_.unchecked_steps.empty() && (mounts_.get_failures().empty() || now >= retry_deadline_);
     // The other steps come first, however long this attempt has taken.
     progress_.is_probe_due = false;
-    schedule_probe(progress_.end_time && progress_.unchecked_steps.empty() ? kArchiveRetryInterval : Duration::max());
+    schedule_probe(progress_.end_time && progress_.unchecked_steps.empty() ? timeouts_.retry_interval
+                                                                           : Duration::max());
   } else {
     progress_.error = error.message;
     progress_.awaits_retry = true;
     is_final &= ++progress_.failure_count >= kMinFinalAttemptCount && now >= retry_deadline_;
     mounts_.rotate_delegate();
-    schedule_probe(kArchiveRetryInterval * (progress_.end_time ? 1 : progress_.failure_count));
+    schedule_probe(timeouts_.retry_interval * (progress_.end_time ? 1 : progress_.failure_count));
   }
   // Even if the run has ended after the time limit, a second delegate and the other steps are tried.
-  is_final |= progress_.end_time && now >= std::max(time_limit_, *progress_.end_time + kArchiveRetryInterval) &&
+  is_final |= progress_.end_time && now >= std::max(time_limit_, *progress_.end_time + timeouts_.retry_interval) &&
               (!lacks_records || progress_.unchecked_steps.empty());
   is_final ? abandon_archive(list_failures().front()) : finish_job();
 }
@@ -476,7 +443,7 @@ std::vector<std::string> Archiver::list_failures() const {
   }
   if (progress_.error.empty() && progress_.incomplete_steps.empty() && has_overdue_step()) {
     failures.push_back(fmt::format("the archive is slow: step {} has waited on the nodes' disks for over {} s",
-                                   *progress_.unchecked_steps.begin(), to_seconds(kArchiveBacklogWarningDelay)));
+                                   *progress_.unchecked_steps.begin(), to_seconds(timeouts_.backlog_warning_delay)));
   }
   if (validator_.is_unconfirmed()) failures.push_back(describe_unconfirmed_archive());
   return failures;
@@ -487,7 +454,7 @@ void Archiver::publish_state() {
   if (state_ == published_state_) return;
   const TimePoint now = context_.platform.clock.get_time();
   const std::vector<std::string> warnings = list_archive_warnings(state_);
-  if (list_warning_prefixes(warnings) != logged_prefixes_ || now >= warning_time_ + kArchiveWarningInterval) {
+  if (list_warning_prefixes(warnings) != logged_prefixes_ || now >= warning_time_ + timeouts_.warning_interval) {
     for (const std::string& warning : warnings) context_.log(LogLevel::kWarning, "{}", warning);
     logged_prefixes_ = list_warning_prefixes(warnings);
     warning_time_ = now;

@@ -3,15 +3,15 @@
 
 #include <set>
 
-#include "archive/archive_steps.h"
-#include "archive/consumer_positions.h"
+#include "archive/archive_validator.h"
+#include "archive/archive_writer.h"
+#include "archive/cluster_source.h"
+#include "archive/consumer_archiver.h"
 
 namespace nudge {
 
 /// Set once the root has given up, so that the nodes exit without the archive. The next invocation erases it.
 inline constexpr const char* kArchiveFailureVariable = "storage/archive_failed";
-/// The time limit ends no audit after the final step sooner, so that a run that finishes late can still succeed.
-inline constexpr Duration kMinFinalAuditTimeout = std::chrono::seconds(15);
 
 /// The error of a run whose audit after the final step has reached the time limit.
 [[nodiscard]] std::string describe_final_audit_timeout();
@@ -22,7 +22,8 @@ inline constexpr Duration kMinFinalAuditTimeout = std::chrono::seconds(15);
 class Archiver {
  public:
   /// `on_retention_change` is called when amend_retention has a new result.
-  Archiver(StorageContext& context, const ReplicaStore& store, std::function<void()> on_retention_change);
+  Archiver(StorageContext& context, const ReplicaStore& store, const ArchiveTimeouts& timeouts,
+           std::function<void()> on_retention_change);
 
   void on_view();
   /// After a commit or a status change.
@@ -78,7 +79,6 @@ class Archiver {
   void verify_final_step(const std::function<void()>& callback);
   void finish_final_audit();
   void complete_archive();
-  void write_outcome(const std::function<void()>& callback);
 
   [[nodiscard]] Step select_unchecked_step() const;
   void note_end_of_run();
@@ -91,7 +91,7 @@ class Archiver {
   void abandon_archive(const std::string& reason);
   void publish_state();
   /// Validates the directory first: an outage may have left a whole step in the mount point.
-  void inspect_step(Step step, ArchiveSteps::Depth depth, const ArchiveSteps::DefectCallback& callback);
+  void inspect_step(Step step, InspectionDepth depth, const DefectCallback& callback);
   void validate_directory(const std::function<void()>& callback);
   [[nodiscard]] bool is_kept(Step step) const;
   /// Zero if there is none, or all are pruned.
@@ -101,14 +101,16 @@ class Archiver {
   [[nodiscard]] std::vector<std::string> list_failures() const;
 
   StorageContext& context_;
+  ArchiveTimeouts timeouts_;
   std::function<void()> on_retention_change_;
   ArchiveState state_;
   ArchiveState published_state_;
   Progress progress_;
   ArchiveMounts mounts_;
   ArchiveValidator validator_;
-  ArchiveSteps steps_;
-  ConsumerArchiver consumers_{context_, mounts_};
+  ClusterSource source_;
+  ArchiveWriter writer_;
+  ConsumerArchiver consumers_{context_, timeouts_, mounts_};
   Epoch first_epoch_;  ///< Of this incarnation.
   TimePoint retry_deadline_;
   TimePoint time_limit_ = TimePoint::max();

@@ -6,71 +6,26 @@
 #include <optional>
 #include <string>
 
-#include "archive/archive_mounts.h"
-#include "storage/timeout_disk.h"
+#include "consensus/prune_rule.h"
+#include "consensus/run_settings.h"
+#include "platform/disk.h"
 
 namespace nudge {
 
 /// The value of each position or tombstone file, by file name. Nothing for the position file of a removed consumer.
 using ConsumerPositions = std::map<std::string, std::optional<Step>>;
 
-/// On the root: keeps the position files equal to the log, through the archive's delegate.
-class ConsumerArchiver {
- public:
-  /// `error` is empty on success.
-  using SyncCallback = std::function<void(const std::string& error)>;
+/// The files that the consumers and removals in `variables` need.
+[[nodiscard]] ConsumerPositions list_logged_positions(const Variables& variables);
+/// As list_logged_positions, for the consumers of `last_read_steps` alone, and at least at those steps.
+[[nodiscard]] ConsumerPositions list_advanced_positions(const Variables& variables,
+                                                        const std::map<std::string, Step>& last_read_steps);
 
-  ConsumerArchiver(StorageContext& context, ArchiveMounts& mounts);
-
-  void on_view();
-  /// No file is changed until the directory has been validated in this epoch. Each validation starts a round.
-  void set_validated(bool is_validated);
-  /// Schedules a round if the logged positions have changed.
-  void follow_log();
-  /// Calls back after a round that has begun after this call, unless the epoch ends first.
-  void sync_positions(SyncCallback callback);
-
- private:
-  struct Progress {
-    bool is_validated = false;
-    bool is_in_round = false;
-    ConsumerPositions positions;  ///< Of the last round.
-    std::string error;            ///< Of the last round.
-    SyncCallback next_callback;
-  };
-
-  void begin_round();
-  void sync_file(const std::string& file_name, std::optional<Step> position, const Disk::WriteCallback& callback);
-
-  StorageContext& context_;
-  ArchiveMounts& mounts_;
-  Progress progress_;
-  Timer round_timer_;
-};
-
-/// On the node that serves a consumer: records what it reads after the run has ended, when the root may have exited.
-/// A lost write makes the consumer see steps again, and never skip one.
-class ConsumerPositionWriter {
- public:
-  /// Does nothing without `platform.archive`.
-  ConsumerPositionWriter(const Platform& platform, const ControlPlane& control);
-
-  /// Deletes the file instead if the log shows the consumer as removed by then.
-  void set_position(const std::string& name, Step last_read_step);
-  /// Calls back after one attempt to write the pending positions.
-  void flush_positions(std::function<void()> callback);
-
- private:
-  void begin_round();
-  void write_positions(const std::function<void()>& callback);
-
-  const ControlPlane& control_;
-  std::optional<TimeoutDisk> archive_;
-  std::map<std::string, Step> pending_positions_;  ///< By file name.
-  bool is_writing_ = false;
-  std::function<void()> flush_callback_;
-  Timer round_timer_;
-};
+/// The one writer of those files. Replaces or deletes each that differs from `positions`. Changes nothing in an empty
+/// mount point, or if the archive has a step after `committed_step`: a job that is ahead has the current consumers.
+/// Passes an empty string on success. `archive` must outlive the operation.
+void write_consumer_positions(Disk& archive, const RunIdentity& identity, const ConsumerPositions& positions,
+                              Step committed_step, const std::function<void(const std::string& error)>& callback);
 
 /// Blocking. The variables of the archive's tombstones, and of its consumers, at most at `max_step`. One whose file is
 /// damaged has read nothing.

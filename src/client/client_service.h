@@ -6,7 +6,7 @@
 #include <optional>
 #include <set>
 
-#include "archive/consumer_positions.h"
+#include "archive/consumer_archiver.h"
 #include "client/protocol.h"
 #include "consensus/stored_run.h"
 #include "node/node.h"

@@ -59,14 +59,17 @@ auto track_outcome(const Operation& operation) {
   }
 }
 
-/// The latest among the logs of the nodes that answer at `addresses`.
+/// The latest among the logs of the nodes that answer at `addresses`, with the greatest of their acknowledged steps.
 std::optional<LogHead> query_log_head(Cluster& cluster, const std::vector<Address>& addresses) {
   std::optional<LogHead> head;
+  Step acknowledged_step;
   for (std::optional<StatusReply>& reply :
        cluster.call_nodes(addresses, StatusRequest{.needs_log_head = true}, kLogHeadTimeout)) {
-    if (reply && reply->log_head && (!head || head->position < reply->log_head->position))
-      head = std::move(reply->log_head);
+    if (!reply || !reply->log_head) continue;
+    acknowledged_step = std::max(acknowledged_step, reply->log_head->acknowledged_step);
+    if (!head || head->position < reply->log_head->position) head = std::move(reply->log_head);
   }
+  if (head) head->acknowledged_step = acknowledged_step;
   return head;
 }
 
@@ -82,9 +85,10 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
   while (!has_ended(reply.status.state)) {
     check_deadline(deadline, reply.status);
     for (const DiskId disk : cluster.broadcast_command({.kind = CommandKind::kExitNode})) remaining_disks.erase(disk);
-    // A resume and the archive include the commits that the paused nodes have logged, but cannot acknowledge.
-    if (const std::optional<LogHead> head = query_log_head(cluster, cluster.get_addresses()))
+    if (const std::optional<LogHead> head = query_log_head(cluster, cluster.get_addresses())) {
       logged_step = std::max(logged_step, head->committed_step);
+      reply.status.committed_step = std::max(reply.status.committed_step, head->acknowledged_step);
+    }
     std::this_thread::sleep_for(200ms);
     std::optional<StatusReply> current = cluster.query_nodes(0);
     if (current) {
@@ -103,12 +107,10 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
     throw_error("{} of {} known nodes have stopped. The others do not answer, and may be running", stopped_count,
                 known_count);
   }
+  // The lost nodes may have acknowledged those commits, so a resume and the archive keep them too.
   if (logged_step > reply.status.committed_step) {
-    print_to_stderr(
-        "warning: the last acknowledged step is {}. Until the run resumes, the commits after it may be on fewer than "
-        "{} disks\n",
-        reply.status.committed_step, kMinNodeCount);
-    reply.status.committed_step = logged_step;
+    print_to_stderr("note: a resume continues from step {}, whose commit may be on fewer than {} disks until then\n",
+                    logged_step, kMinNodeCount);
   }
   return reply.status;
 }

@@ -51,6 +51,7 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
                                          const std::vector<std::filesystem::path>& directories, Step& replicated_step) {
   std::vector<StoredRun> runs;
   std::vector<std::vector<PruneMark>> marks_by_directory;
+  EndMarks end_marks;
   for (std::size_t index = 0; index < disks.size(); ++index) {
     std::optional<StoredRun> run = read_stored_run(*disks[index]);
     if (!run) continue;
@@ -59,6 +60,7 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
     }
     runs.push_back(std::move(*run));
     marks_by_directory.push_back(read_prune_marks(*disks[index]));
+    end_marks.merge(read_end_marks(*disks[index]));
   }
   if (runs.empty()) return std::nullopt;
   const RunKey key = create_run_key(runs.front().identity, runs.front().variables);
@@ -69,6 +71,7 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
   }
   StoredRun latest = select_latest_run(runs);
   apply_prune_marks(marks_by_directory, latest);
+  keep_end_steps(end_marks, latest.committed_step, latest.variables);
   replicated_step = find_last_replicated_step(runs, latest);
   return latest;
 }
@@ -399,8 +402,7 @@ std::vector<AbsentStep> StoredCluster::list_absent_steps() const {
   // The retention state is logged separately, and release 0.1 logged nothing else.
   if (logged_steps.get_last_step() < logged_archive_state_.stored_step) {
     read_commits(logged_steps.get_last_step() + 1, [&](const CommitRecord& commit) {
-      if (retention.is_periodic(commit.step) || retention.end_steps.contains(commit.step.value))
-        logged_steps.append_step(commit.step);
+      if (retention.is_kept(commit.step)) logged_steps.append_step(commit.step);
       return commit.step < logged_archive_state_.stored_step;
     });
   }

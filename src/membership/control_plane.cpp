@@ -74,7 +74,10 @@ class ReplicatedControlPlane final : public ControlPlane {
   }
   [[nodiscard]] std::optional<LogHead> build_log_head() const override {
     const std::optional<ReplicatedState> head = replica_.build_latest_state(state_);
-    return head ? std::optional(LogHead{head->position, head->committed_step, head->variables}) : std::nullopt;
+    if (!head) return std::nullopt;
+    const Step retained_step = options_.find_retained_step ? options_.find_retained_step(*head) : Step{};
+    return LogHead{head->position, head->committed_step, head->variables,
+                   std::max(get_status().committed_step, retained_step)};
   }
   [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }

@@ -13,6 +13,7 @@
 #include "base/history_health.h"
 #include "collective/view.h"
 #include "consensus/command.h"
+#include "consensus/end_marks.h"
 #include "consensus/log_entry.h"
 #include "consensus/run_key.h"
 #include "consensus/stored_settings.h"
@@ -53,6 +54,11 @@ struct ControlOptions {
   SettingsRequest settings_request;
   /// Optional. Completes the first `state` of an invocation, in which `settings` have replaced `former_settings`.
   std::function<void(const RunSettings& former_settings, ReplicatedState& state)> begin_invocation;
+  /// Optional. Makes `variables` keep the steps at which nodes have ended without a log.
+  std::function<void(const EndMarks&, Step committed_step, std::map<std::string, std::string>& variables)>
+      keep_end_steps;
+  /// Optional. A lower bound of LogHead::acknowledged_step.
+  std::function<Step(const ReplicatedState&)> find_retained_step;
   /// The caller knows that no disk holds a run, so a majority of `expected_node_count` may found one.
   bool is_new_run = false;
   /// No other cluster runs on the network, so the founders need not wait for a notice that an outage has delayed.
@@ -104,7 +110,8 @@ struct LogHead {
   LogPosition position;
   Step committed_step;
   std::map<std::string, std::string> variables;
-  NUDGE_FIELDS(position, committed_step, variables)
+  Step acknowledged_step;  ///< The last that this node knows to be acknowledged.
+  NUDGE_FIELDS(position, committed_step, variables, acknowledged_step)
 };
 
 /// Called in log order, never from inside a ControlPlane method.

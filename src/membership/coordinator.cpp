@@ -47,17 +47,19 @@ std::string describe_kept_voters(const std::vector<Server>& voters) {
 
 }  // namespace
 
-Coordinator::Coordinator(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, LogReplica& replica,
-                         StateStream& stream, const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners)
+Coordinator::Coordinator(const Platform& platform, Messenger& messenger, const ControlOptions& options,
+                         LogReplica& replica, StateStream& stream, const std::optional<ReplicatedState>& acknowledged,
+                         JoinerTable& joiners)
     : platform_(platform),
+      options_(options),
       replica_(replica),
       stream_(stream),
       acknowledged_(acknowledged),
       joiners_(joiners),
       term_(get_core().get_term()),
       head_(replica.build_head_state()),
-      epochs_(platform, messenger, timeouts, head_, joiners),
-      voters_(platform, timeouts, replica),
+      epochs_(platform, messenger, options.timeouts, head_, joiners),
+      voters_(platform, options.timeouts, replica),
       epoch_timer_(platform.clock, [this] { advance_log(); }) {}
 
 bool Coordinator::is_expired() const {
@@ -143,6 +145,7 @@ void Coordinator::advance_log() {
   if (get_core().is_transferring()) return;
   publish_acknowledged_entries();
   if (const std::optional<ChangeMembers> change = epochs_.plan_change()) {
+    adopt_end_marks(epochs_.take_end_marks());
     submit_command(*change);
     platform_.process.log(LogLevel::kInfo, fmt::format("epoch {} has {} members and starts after step {}", head_.epoch,
                                                        head_.member_count, head_.base_step));
@@ -153,6 +156,16 @@ void Coordinator::advance_log() {
   update_head();
   if (const std::optional<TimePoint> deadline = epochs_.get_deadline()) {
     epoch_timer_.start(std::max(*deadline - platform_.clock.get_time(), Duration::zero()));
+  }
+}
+
+/// Directly before a new epoch, which voids the requests in which the tree root has not accounted for these steps.
+void Coordinator::adopt_end_marks(const EndMarks& marks) {
+  if (marks.empty() || !options_.keep_end_steps) return;
+  std::map<std::string, std::string> variables = head_.variables;
+  options_.keep_end_steps(marks, head_.committed_step, variables);
+  for (const auto& [key, value] : variables) {
+    if (const SetVariable command{{}, key, value}; !head_.is_redundant(command)) submit_command(command);
   }
 }
 
@@ -180,9 +193,9 @@ void Coordinator::publish_acknowledged_entries() {
   if (!entries.empty()) stream_.publish_entries(std::move(entries));
 }
 
-RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, std::span<const Member> former) const {
-  RootAnnouncement announcement{head_.position.generation, term_,        head_.run_id,
-                                head_.inherited_epoch,     options.name, RootState::kReady};
+RootAnnouncement Coordinator::build_announcement(std::span<const Member> former) const {
+  RootAnnouncement announcement{head_.position.generation, term_,         head_.run_id,
+                                head_.inherited_epoch,     options_.name, RootState::kReady};
   announcement.lineage = head_.lineage;
   const std::vector<Server> stalled_voters = voters_.list_stalled_voters();
   if (!head_.has_epoch_in_generation()) {
@@ -193,8 +206,8 @@ RootAnnouncement Coordinator::build_announcement(const ControlOptions& options, 
   } else if (head_.member_count < kMinNodeCount) {
     announcement.state = RootState::kPaused;
     announcement.reason = fmt::format(
-        "{} {}", describe_node_shortage(head_.members->get_view().get_members(), former, options.expected_node_count),
-        describe_shortage_remedy(head_, options.name));
+        "{} {}", describe_node_shortage(head_.members->get_view().get_members(), former, options_.expected_node_count),
+        describe_shortage_remedy(head_, options_.name));
   } else if (!stalled_voters.empty()) {
     announcement.state = RootState::kPaused;
     const bool are_kept =

@@ -13,7 +13,7 @@ namespace nudge {
 class Coordinator {
  public:
   /// `replica` is the leader. The object must be destroyed as soon as is_expired().
-  Coordinator(const Platform& platform, Messenger& messenger, const Timeouts& timeouts, LogReplica& replica,
+  Coordinator(const Platform& platform, Messenger& messenger, const ControlOptions& options, LogReplica& replica,
               StateStream& stream, const std::optional<ReplicatedState>& acknowledged, JoinerTable& joiners);
 
   void handle_request(Request request);
@@ -27,8 +27,7 @@ class Coordinator {
   /// The state with the whole log applied.
   [[nodiscard]] const ReplicatedState& get_head() const { return head_; }
   /// `former` are the members of the last epoch that ran.
-  [[nodiscard]] RootAnnouncement build_announcement(const ControlOptions& options,
-                                                    std::span<const Member> former) const;
+  [[nodiscard]] RootAnnouncement build_announcement(std::span<const Member> former) const;
 
  private:
   void handle_command(Command command);
@@ -37,12 +36,14 @@ class Coordinator {
   [[nodiscard]] bool check_origin_import_pending(Step history_step);
   void handle_client_command(const ClientCommand& command);
   void submit_command(const Command& command);
+  void adopt_end_marks(const EndMarks& marks);
   void probe_unwatched_members();
   void update_head();
   void publish_acknowledged_entries();
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
   Platform platform_;
+  const ControlOptions& options_;
   LogReplica& replica_;
   StateStream& stream_;
   const std::optional<ReplicatedState>& acknowledged_;

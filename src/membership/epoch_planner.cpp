@@ -125,6 +125,7 @@ std::vector<Member> EpochPlanner::take_joiners() {
   for (const JoinRequest* request : joiners_.get_joiners()) {
     if (disks.insert(request->member.disk).second) {
       members.push_back(request->member);
+      end_marks_.insert(request->end_marks.begin(), request->end_marks.end());
       // The request may be older than an admission and an eviction of its node, which restarts if this epoch changes.
       if (request->member_epoch == Epoch{}) members.back().admission_epoch = head_.epoch + 1;
       if (!needs_joiners()) members.back().slow_resource = find_former_slow_resource(request->member.disk);

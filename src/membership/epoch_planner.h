@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "membership/joiner_table.h"
 #include "membership/suspicion_table.h"
@@ -28,6 +29,8 @@ class EpochPlanner {
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
   /// The caller submits the result at once.
   [[nodiscard]] std::optional<ChangeMembers> plan_change();
+  /// Of the joiners that plan_change has admitted since the last call.
+  [[nodiscard]] EndMarks take_end_marks() { return std::exchange(end_marks_, {}); }
 
  private:
   struct Eviction {
@@ -56,6 +59,7 @@ class EpochPlanner {
   const ReplicatedState& head_;
   JoinerTable& joiners_;
   SuspicionTable suspicions_;
+  EndMarks end_marks_;
   std::set<NodeId> draining_;
   std::set<NodeId> warned_joiner_ids_;
   std::map<NodeId, Resource> slow_resources_;

@@ -110,6 +110,7 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
   // The history beside an intact log without a run is a copy of the archive's, from an interrupted founding.
   request.has_commits =
       latest ? latest->committed_step > Step{} : !request.is_log_intact && history_.get_last_step() > Step{};
+  request.end_marks = end_marks_;
   if (!latest) return request;
   request.run_id = latest->run_id;
   request.prune_marks = prune_marks_;
@@ -192,6 +193,18 @@ void JoinClient::flush_log_stamp(std::function<void()> callback) {
   update_log_stamp();
   if (!is_stamping_) return callback();
   on_stamped_ = std::move(callback);
+}
+
+void JoinClient::save_end_marks(const EndMarks& marks, std::function<void()> callback) {
+  end_marks_.insert(marks.begin(), marks.end());
+  platform_.disk.replace(
+      kEndMarksFileName, encode_end_marks(end_marks_), [this, callback = std::move(callback)](std::error_code error) {
+        if (error) {
+          platform_.process.log(LogLevel::kWarning,
+                                fmt::format("can't write {}: {}", kEndMarksFileName, error.message()));
+        }
+        callback();
+      });
 }
 
 std::optional<std::string> JoinClient::find_restart_cause() const {

@@ -28,6 +28,9 @@ class JoinClient {
   void update_log_stamp();
   /// Writes the stamp that is due, if any. `callback` may run inside the call.
   void flush_log_stamp(std::function<void()> callback);
+  /// Adds `marks` to those on the disk, which later incarnations send with their requests. Calls back after a failure
+  /// too.
+  void save_end_marks(const EndMarks& marks, std::function<void()> callback);
   /// Why this incarnation can't take part in the coordinator's log, if so.
   [[nodiscard]] std::optional<std::string> find_restart_cause() const;
 
@@ -48,6 +51,7 @@ class JoinClient {
   const std::optional<ReplicatedState>& state_;
   std::function<void()> on_server_change_;
   std::vector<PruneMark> prune_marks_ = read_prune_marks(platform_.disk);
+  EndMarks end_marks_ = read_end_marks(platform_.disk);
   DiskLabel label_;
   bool is_label_saved_ = false;
   std::size_t label_write_count_ = 0;  ///< In progress.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/end_marks.h"
 #include "consensus/prune_marks.h"
 #include "consensus/replicated_state.h"
 #include "consensus/stored_settings.h"
@@ -177,8 +178,9 @@ struct JoinRequest {
   bool is_log_overwritten = false;  ///< The same for Provenance::kOverwritten.
   bool has_commits = false;         ///< Also if only its commit history is readable.
   std::vector<PruneMark> prune_marks;
-  NUDGE_FIELDS(member, sources, prune_marks, run_id, known_epoch, member_epoch, has_seen_outcome, promised_generation,
-               log, is_log_intact, is_log_copied, is_log_overwritten, has_commits)
+  EndMarks end_marks;
+  NUDGE_FIELDS(member, sources, prune_marks, end_marks, run_id, known_epoch, member_epoch, has_seen_outcome,
+               promised_generation, log, is_log_intact, is_log_copied, is_log_overwritten, has_commits)
 };
 
 /// By severity. After a timeout or a reset, messages may be lost.

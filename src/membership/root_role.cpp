@@ -41,7 +41,7 @@ void RootRole::handle_server_change() {
   if (!coordinator_ && server != nullptr && server->is_leader()) {
     platform_.process.log(LogLevel::kInfo, fmt::format("coordinating in term {}", server->get_term()));
     bootstrapper_.cancel_round();
-    coordinator_.emplace(platform_, messenger_, options_.timeouts, replica_, stream_, state_, joiners_);
+    coordinator_.emplace(platform_, messenger_, options_, replica_, stream_, state_, joiners_);
     update_announcement();
     advertise_coordinator(true);
   }
@@ -97,7 +97,7 @@ void RootRole::send_run_notice() {
 void RootRole::update_announcement() {
   const ViewPointer& view = feed_.get_view();
   const auto former = view ? std::span(view->get_members()) : std::span<const Member>{};
-  if (coordinator_) return tree_.set_announcement(coordinator_->build_announcement(options_, former));
+  if (coordinator_) return tree_.set_announcement(coordinator_->build_announcement(former));
   // The nodes of an invocation that has failed are exiting. After a finish, the archive and repair still need the log.
   if (tree_.get_parent() || (state_ && state_->outcome == Outcome::kFailed)) {
     bootstrapper_.cancel_round();

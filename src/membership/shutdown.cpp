@@ -19,7 +19,8 @@ Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const Con
       log_available_time_(phase_time_),
       phase_timer_(platform.clock, [this] { handle_phase_timeout(); }),
       drain_exit_timer_(platform.clock,
-                        [this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); }) {}
+                        [this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); }),
+      exit_timer_(platform.clock, [this] { hooks_.exit_process(exit_cause_); }) {}
 
 void Shutdown::enter_phase(Phase phase, std::optional<Duration> timeout) {
   phase_ = phase;
@@ -82,18 +83,36 @@ void Shutdown::handle_tick() {
   const Duration unavailable_time = now - std::max(log_available_time_, phase_time_);
   const bool is_log_lost = unavailable_time >= timeouts_.first_contact + timeouts_.get_election_grace_period();
   if (phase_ == Phase::kCompleting && hooks_.needs_log && is_log_lost) {
-    return outcome_ == Outcome::kFailed ? begin_lingering() : hooks_.exit_process(ExitCause::kLogLost);
+    if (outcome_ != Outcome::kFailed) return exit_without_log(ExitCause::kLogLost);
+    mark_end_steps([] {});
+    return begin_lingering();
   }
   if (has_ended()) return;
   if (hooks_.has_seen_end && !feed_.get_view()) {
-    if (is_log_lost) hooks_.exit_process(ExitCause::kLogLost);
+    if (is_log_lost) exit_without_log(ExitCause::kLogLost);
   } else if (hooks_.may_have_missed_end && !feed_.get_view() && unavailable_time >= 3 * timeouts_.absent_voter) {
     // Nodes that were only restarting would have started the log by now.
-    hooks_.exit_process(ExitCause::kLogLost);
+    exit_without_log(ExitCause::kLogLost);
   } else if (exit_request_time_ && now - *exit_request_time_ >= timeouts_.sync &&
              control_.get_status().state == RunState::kPaused) {
-    hooks_.exit_process(ExitCause::kStoppedWhilePaused);
+    exit_without_log(ExitCause::kStoppedWhilePaused);
   }
+}
+
+void Shutdown::exit_without_log(ExitCause cause) {
+  has_left_ = true;
+  exit_cause_ = cause;
+  exit_timer_.start(timeouts_.sync);
+  mark_end_steps([this] {
+    if (exit_timer_.is_pending()) exit_timer_.start(Duration::zero());
+  });
+}
+
+void Shutdown::mark_end_steps(const std::function<void()>& callback) {
+  const std::optional<LogHead> head = control_.build_log_head();
+  if (!head || head->committed_step == Step{}) return callback();
+  join_client_.save_end_marks({head->acknowledged_step, head->committed_step},
+                              [this, callback] { history_.flush_commits(callback); });
 }
 
 void Shutdown::leave_if_due() {

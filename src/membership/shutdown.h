@@ -51,6 +51,10 @@ class Shutdown {
   void enter_phase(Phase phase, std::optional<Duration> timeout = std::nullopt);
   void handle_phase_timeout();
   void begin_lingering();
+  /// Leaves the cluster, and exits once the disk has the marks or has timed out.
+  void exit_without_log(ExitCause cause);
+  /// Records the last acknowledged and the last logged step. Syncs the history too, which has the commit of the first.
+  void mark_end_steps(const std::function<void()>& callback);
   [[nodiscard]] bool is_drained() const;
 
   Platform platform_;
@@ -72,6 +76,8 @@ class Shutdown {
   std::optional<TimePoint> exit_request_time_;
   Timer phase_timer_;
   Timer drain_exit_timer_;
+  ExitCause exit_cause_ = ExitCause::kLogLost;
+  Timer exit_timer_;
 };
 
 }  // namespace nudge

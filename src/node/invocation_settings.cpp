@@ -5,7 +5,6 @@
 #include "archive/archive_format.h"
 #include "archive/archive_state.h"
 #include "archive/prune_files.h"
-#include "consensus/resume_point.h"
 
 namespace nudge {
 
@@ -29,16 +28,6 @@ void resolve_invocation_settings(SettingsRequest request, Step default_final_ste
   for (const std::string& consumer : consumers) state.variables.emplace(kConsumerVariablePrefix + consumer, "0");
   limit_prune_rules(state.committed_step, state.variables);
   preserve_kept_steps(apply_settings({}, stored), state.settings, state.committed_step, state.variables);
-}
-
-void keep_unarchived_end(Disk& disk, ReplicatedState& state) {
-  const Buffer file = read_or_return_empty(disk, kUnarchivedEndName, 0, sizeof(Step));
-  const std::optional<ResumePoint> former_start = find_resume_point(state.variables);
-  if (file.size() != sizeof(Step) || (former_start && decode<Step>({file}) <= former_start->committed_step)) return;
-  RetentionState retention = parse_retention_state(state.variables);
-  if (state.committed_step <= retention.archived) return;
-  retention.end_steps.insert(state.committed_step.value);
-  state.variables[kRetentionVariable] = format_retention_state(retention);
 }
 
 }  // namespace nudge

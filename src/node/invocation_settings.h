@@ -3,7 +3,6 @@
 
 #include "consensus/replicated_state.h"
 #include "consensus/stored_settings.h"
-#include "platform/disk.h"
 
 namespace nudge {
 
@@ -12,11 +11,5 @@ namespace nudge {
 /// `default_final_step` applies once a stored --steps has lapsed.
 void resolve_invocation_settings(SettingsRequest request, Step default_final_step, const RunSettings& former_settings,
                                  ReplicatedState& state);
-
-/// In a data directory: the last step of an invocation that has ended without a log, and could not archive it at once.
-inline constexpr const char* kUnarchivedEndName = "unarchived.step";
-
-/// Keeps the committed step for the archive if `disk` has kUnarchivedEndName from the former invocation.
-void keep_unarchived_end(Disk& disk, ReplicatedState& state);
 
 }  // namespace nudge

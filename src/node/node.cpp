@@ -38,20 +38,21 @@ void record_input_files(Variables files, Disk* archive, ReplicatedState& state) 
   state.variables.merge(files);
 }
 
-ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Disk& disk, Disk* archive,
+ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Disk* archive,
                              const CheckpointTracker& checkpoints) {
-  options.begin_invocation = [&checkpoints, &disk, archive, default_final_step, request = options.settings_request,
+  options.begin_invocation = [&checkpoints, archive, default_final_step, request = options.settings_request,
                               files = options.input_file_variables](const RunSettings& former_settings,
                                                                     ReplicatedState& state) {
     if (archive != nullptr) limit_prune_files_if_readable(*archive, state);
     resolve_invocation_settings(request, default_final_step, former_settings, state);
     if (!state.variables.contains(kInputFileVariablePrefix)) record_input_files(files, archive, state);
     checkpoints.begin_invocation(former_settings, state);
-    if (archive != nullptr) keep_unarchived_end(disk, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);
     assign_campaign(archive, state);
   };
+  options.find_retained_step = find_retained_step;
   if (archive == nullptr) return options;
+  options.keep_end_steps = keep_end_steps;
   options.open_archive = [archive] {
     std::optional<ArchivedRun> run = find_archived_run(*archive);
     if (!run) return run;
@@ -83,7 +84,7 @@ class Node::Components final : public ControlObserver {
                     }),
         control(create_control_plane(
             platform, messenger,
-            add_callbacks(options.control, options.default_final_step, platform.disk, platform.archive, checkpoints))),
+            add_callbacks(options.control, options.default_final_step, platform.archive, checkpoints))),
         health(platform, messenger, *control,
                {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
                 .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),
@@ -99,7 +100,7 @@ class Node::Components final : public ControlObserver {
                    const ResolvedReduction* result = engine.get_reducer().find_result(key);
                    return result == nullptr ? nullptr : &result->values;
                  }},
-            options.max_checkpoint_interval)),
+            options.max_checkpoint_interval, options.archive_timeouts)),
         trace(application),
         context{platform,
                 messenger,

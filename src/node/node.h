@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "archive/archive_timeouts.h"
 #include "balancing/planner.h"
 #include "base/counters.h"
 #include "engine/trace_recorder.h"
@@ -21,6 +22,7 @@ class OriginSource;
 
 struct NodeOptions {
   ControlOptions control;
+  ArchiveTimeouts archive_timeouts;
   Step default_final_step;  ///< The application's, without --steps.
   std::string policy = kDefaultPolicyName;
   /// Tasks up to this time run in visits even on a small patch, since the ready queue costs a few microseconds each.

@@ -24,25 +24,27 @@ constexpr Duration kRetentionInterval = std::chrono::seconds(1);
 constexpr Duration kRepairProgressTimeout = std::chrono::seconds(30);
 constexpr Duration kFirstProgressDelay = std::chrono::milliseconds(500);
 
-std::unique_ptr<TimeoutDisk> add_archive_timeout(const Platform& platform) {
+std::unique_ptr<TimeoutDisk> add_archive_timeout(const Platform& platform, Duration timeout) {
   if (platform.archive == nullptr) return nullptr;
-  return std::make_unique<TimeoutDisk>(platform.clock, *platform.archive, kArchiveTimeout);
+  return std::make_unique<TimeoutDisk>(platform.clock, *platform.archive, timeout);
 }
 
 /// Wires the parts together.
 class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
-              StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval)
+              StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval,
+              const ArchiveTimeouts& archive_timeouts)
       : context_{platform,
                  messenger,
                  control,
                  counters,
-                 add_archive_timeout(platform),
+                 add_archive_timeout(platform, archive_timeouts.operation),
                  callbacks.wait_observer,
                  callbacks.get_block_layout},
         callbacks_(std::move(callbacks)),
-        max_checkpoint_interval_(max_checkpoint_interval) {}
+        max_checkpoint_interval_(max_checkpoint_interval),
+        archiver_(context_, store_, archive_timeouts, [this] { log_retention(); }) {}
 
   void on_view(const ViewPointer& view) override {
     // A resumed run may be complete at once, before the root's first kRepairProgressVariable has arrived.
@@ -235,7 +237,7 @@ class NodeStorage final : public Storage {
   FinalDiskCheck final_disk_check_{context_, store_, auditor_};
   PlacementRotator rotator_{context_, store_};
   ScrubAgeAggregator scrub_age_aggregator_{context_, scrubber_};
-  Archiver archiver_{context_, store_, [this] { log_retention(); }};
+  Archiver archiver_;
   DiskForecaster forecaster_{context_};
   Timer progress_timer_{context_.platform.clock, [this] { report_progress(); }};
   Timer retention_timer_{context_.platform.clock, [this] { log_retention(); }};
@@ -252,9 +254,10 @@ class NodeStorage final : public Storage {
 
 std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger, ControlPlane& control,
                                         NodeCounters& counters, StorageCallbacks callbacks,
-                                        std::uint64_t max_checkpoint_interval) {
+                                        std::uint64_t max_checkpoint_interval,
+                                        const ArchiveTimeouts& archive_timeouts) {
   return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(callbacks),
-                                       max_checkpoint_interval);
+                                       max_checkpoint_interval, archive_timeouts);
 }
 
 }  // namespace nudge

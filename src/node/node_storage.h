@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "archive/archive_timeouts.h"
 #include "storage/storage.h"
 
 namespace nudge {
@@ -10,6 +11,7 @@ namespace nudge {
 /// Indexes this node's segment files.
 [[nodiscard]] std::unique_ptr<Storage> create_storage(
     const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
-    StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval = kDefaultMaxCheckpointInterval);
+    StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval = kDefaultMaxCheckpointInterval,
+    const ArchiveTimeouts& archive_timeouts = {});
 
 }  // namespace nudge

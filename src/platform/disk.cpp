@@ -66,10 +66,13 @@ std::optional<Buffer> Disk::read_if_present(const std::string& name, std::uint64
   }
 }
 
-void Disk::read_entry_names(const ReadCallback& callback) {
+void Disk::read_entry_names(const std::string& subdirectory, const ReadCallback& callback) {
+  const std::string prefix = subdirectory.empty() ? "" : subdirectory + "/";
   std::string names;
   try {
-    for (const FileInfo& file : list_files()) names += file.name + '\0';
+    for (const FileInfo& file : list_files()) {
+      if (file.name.starts_with(prefix)) names += file.name.substr(prefix.size()) + '\0';
+    }
   } catch (const Error&) {
     return callback(std::make_error_code(std::errc::io_error), {});
   }

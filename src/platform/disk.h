@@ -104,9 +104,9 @@ class Disk {
   /// Blocking. Empty if the directory has no path.
   [[nodiscard]] virtual std::string get_canonical_path() { return {}; }
 
-  /// Passes the names of the directory's entries in any order, each followed by a NUL byte. The default implementation
-  /// uses list_files, and runs `callback` inside the call.
-  virtual void read_entry_names(const ReadCallback& callback);
+  /// Passes the names of the entries of `subdirectory`, or of the directory if that is empty, in any order, each
+  /// followed by a NUL byte. The default implementation uses list_files, and runs `callback` inside the call.
+  virtual void read_entry_names(const std::string& subdirectory, const ReadCallback& callback);
   /// Returns fewer bytes at the end of the file. In the archive, a `size` of zero checks the size of the file without
   /// reading it, and fails with std::errc::invalid_seek if that is below `offset`.
   virtual void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) = 0;

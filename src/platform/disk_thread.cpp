@@ -187,7 +187,7 @@ void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& 
     case Kind::kRecycle:
       return writer_.recycle_file(operation.name);
     case Kind::kReadEntryNames:
-      operation.result = list_entry_names(directory_);
+      operation.result = list_entry_names(directory_ / operation.name);
       return;
   }
 }

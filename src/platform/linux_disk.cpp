@@ -130,8 +130,8 @@ class LinuxDisk : public ReadOnlyDisk {
     scratch_thread_->stop_thread(std::nullopt);
   }
 
-  void read_entry_names(const ReadCallback& callback) override {
-    enqueue_operation({.kind = Kind::kReadEntryNames, .on_read = callback});
+  void read_entry_names(const std::string& subdirectory, const ReadCallback& callback) override {
+    enqueue_operation({.kind = Kind::kReadEntryNames, .name = subdirectory, .on_read = callback});
   }
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override {
     enqueue_operation({Kind::kRead, name, offset, size, {}, {}, std::move(callback)});

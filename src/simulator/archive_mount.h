@@ -33,6 +33,9 @@ class SimulatedArchiveMount final : public Disk {
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
     if (!reject_if_read_only(callback)) select_disk().replace(name, std::move(data), std::move(callback));
   }
+  void create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) override {
+    if (!reject_if_read_only(callback)) select_disk().create_exclusively(name, std::move(data), std::move(callback));
+  }
   void remove(const std::string& name, WriteCallback callback) override {
     if (!reject_if_read_only(callback)) select_disk().remove(name, std::move(callback));
   }

@@ -46,6 +46,11 @@ void SimulatedDisk::replace(const std::string& name, BufferChain data, WriteCall
   enqueue_operation({Kind::kReplace, name, 0, size_bytes, std::move(data), std::move(callback)});
 }
 
+void SimulatedDisk::create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) {
+  const std::uint64_t size_bytes = get_size_bytes(data);
+  enqueue_operation({Kind::kCreate, name, 0, size_bytes, std::move(data), std::move(callback)});
+}
+
 void SimulatedDisk::remove(const std::string& name, WriteCallback callback) {
   enqueue_operation({Kind::kRemove, name, 0, 0, {}, std::move(callback)});
 }
@@ -111,7 +116,9 @@ std::error_code SimulatedDisk::apply_mutation(Operation& operation) {
     if (const auto error = volume_.intercept_write(operation.name, operation.offset, operation.data)) return error;
   }
   const std::uint64_t free_bytes = volume_.get_free_bytes();
-  if (operation.kind == Kind::kReplace) {
+  if (operation.kind == Kind::kCreate && volume_.files.contains(operation.name))
+    return std::make_error_code(std::errc::file_exists);
+  if (operation.kind != Kind::kWrite) {
     if (operation.size_bytes > free_bytes) return std::make_error_code(std::errc::no_space_on_device);
     volume_.files.erase(operation.name);
   }

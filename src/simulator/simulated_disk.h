@@ -20,6 +20,7 @@ class SimulatedDisk final : public VolumeReader {
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
+  void create_exclusively(const std::string& name, BufferChain data, WriteCallback callback) override;
   void remove(const std::string& name, WriteCallback callback) override;
   [[nodiscard]] bool is_stalled() const override {
     return !batch_.empty() && timeline_.get_time() - batch_start_time_ > kDiskStallTimeout;
@@ -30,7 +31,7 @@ class SimulatedDisk final : public VolumeReader {
   void abort_operations(SeededRandom& random, bool is_power_loss);
 
  private:
-  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kRemove };
+  enum class Kind : std::uint8_t { kRead, kWrite, kReplace, kCreate, kRemove };
   struct Operation {
     Kind kind;
     std::string name;

@@ -5,6 +5,8 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "consensus/replicated_state.h"
+
 namespace nudge {
 namespace {
 
@@ -89,9 +91,13 @@ bool RetentionState::is_periodic(Step step) const {
   return ((period != 0 && step.value % period == 0) || contains_step(former_periods, step)) && !is_pruned(step);
 }
 
+bool RetentionState::is_kept(Step step) const {
+  return (is_periodic(step) || end_steps.contains(step.value)) && !is_pruned(step);
+}
+
 bool RetentionState::is_dropped(Step step) const {
   if (is_pruned(step)) return true;
-  const bool awaits_archive = step > archived && (is_periodic(step) || end_steps.contains(step.value));
+  const bool awaits_archive = step > archived && is_kept(step);
   return step <= horizon && !contains_step(pinned, step) && !awaits_archive;
 }
 
@@ -147,6 +153,24 @@ void preserve_kept_steps(const RunSettings& former, const RunSettings& settings,
     intervals.emplace(committed_step.value, former.commit_interval);
     variables[kIntervalHistoryVariable] = nlohmann::json(intervals).dump();
   }
+}
+
+void keep_end_steps(const EndMarks& marks, Step committed_step, Variables& variables) {
+  RetentionState state = parse_retention_state(variables);
+  bool has_changed = false;
+  for (const Step step : marks) {
+    if (step > state.archived && step <= committed_step && !state.is_dropped(step))
+      has_changed |= state.end_steps.insert(step.value).second;
+  }
+  if (has_changed) variables[kRetentionVariable] = format_retention_state(state);
+}
+
+Step find_retained_step(const ReplicatedState& state) {
+  const RetentionState retention = parse_retention_state(state.variables);
+  if (retention.horizon == retention.archived) return retention.archived;
+  // The root that has logged this horizon had seen the next commit acknowledged.
+  const auto next = std::ranges::upper_bound(state.recent_commits, retention.horizon, {}, &CommitRecord::step);
+  return next != state.recent_commits.end() && next->previous_step <= retention.horizon ? next->step : Step{};
 }
 
 Retention::Retention(const RunSettings& settings, const Variables& variables, Step committed_step)

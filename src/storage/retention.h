@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/end_marks.h"
 #include "consensus/prune_rule.h"
 #include "membership/control_plane.h"
 
@@ -40,7 +41,7 @@ struct RetentionState {
   std::vector<StepSeries> former_periods;
   /// What a --keep-last, or the absence of any rule, had kept when a smaller one replaced it. They stay on the nodes.
   std::vector<StepSeries> pinned;
-  /// The steps after `archived` at which an invocation with an archive has ended.
+  /// The steps after `archived` at which an invocation with an archive has ended. Offline readers add the EndMarks.
   std::set<std::uint64_t> end_steps;
   std::vector<PruneRule> prune_rules;  ///< From their own variables. They override all of the above.
   Step origin_step;  ///< The --from-step. The steps up to it count as pruned: the run has only their commits.
@@ -48,6 +49,8 @@ struct RetentionState {
   [[nodiscard]] bool is_pruned(Step step) const;
   /// True if a --keep-every has selected `step`, and it is not pruned.
   [[nodiscard]] bool is_periodic(Step step) const;
+  /// True if `step`, once committed, belongs in the archive. Of the end steps up to `archived`, ArchiveState knows.
+  [[nodiscard]] bool is_kept(Step step) const;
   [[nodiscard]] bool is_dropped(Step step) const;
 
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
@@ -64,6 +67,12 @@ struct RetentionState {
 /// Records in `variables` the steps up to `committed_step` that `former` has kept and `settings` would drop.
 void preserve_kept_steps(const RunSettings& former, const RunSettings& settings, Step committed_step,
                          Variables& variables);
+
+/// Adds `marks` to the end steps in `variables`, except those after `committed_step`, and those that the nodes may have
+/// deleted or have released to the archive.
+void keep_end_steps(const EndMarks& marks, Step committed_step, Variables& variables);
+/// The oldest step that `state` proves to be both acknowledged and saved, also if the disk's commit history lags.
+[[nodiscard]] Step find_retained_step(const ReplicatedState& state);
 
 class Retention {
  public:

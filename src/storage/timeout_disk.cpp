@@ -7,9 +7,9 @@ std::error_code get_timeout_error() { return std::make_error_code(std::errc::tim
 
 }  // namespace
 
-void TimeoutDisk::read_entry_names(const ReadCallback& callback) {
+void TimeoutDisk::read_entry_names(const std::string& subdirectory, const ReadCallback& callback) {
   if (expired_count_ > 0) return reject_operation([callback](std::error_code error) { callback(error, {}); });
-  disk_.read_entry_names(track_operation(callback));
+  disk_.read_entry_names(subdirectory, track_operation(callback));
 }
 
 void TimeoutDisk::read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) {
@@ -73,6 +73,7 @@ Disk::WriteCallback TimeoutDisk::track_write(WriteCallback callback) {
 }
 
 void TimeoutDisk::expire_operations() {
+  if (expired_count_ == 0) hang_start_time_ = progress_time_;
   expired_count_ += callbacks_.size();
   for (const auto& [id, callback] : std::exchange(callbacks_, {})) callback(get_timeout_error(), {});
 }

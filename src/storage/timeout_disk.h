@@ -31,7 +31,7 @@ class TimeoutDisk final : public Disk {
   [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return disk_.read_blocking(name, offset, size);
   }
-  void read_entry_names(const ReadCallback& callback) override;
+  void read_entry_names(const std::string& subdirectory, const ReadCallback& callback) override;
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
   void write(const std::string& name, std::uint64_t offset, BufferChain data, WriteCallback callback) override;
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override;
@@ -41,6 +41,10 @@ class TimeoutDisk final : public Disk {
 
   /// See limit_timeout. It also applies to the unfinished operations.
   void set_deadline(TimePoint deadline);
+  /// Since the last progress, if an operation that has timed out is still unfinished.
+  [[nodiscard]] std::optional<Duration> find_hang_time() const {
+    return expired_count_ == 0 ? std::nullopt : std::optional(clock_.get_time() - hang_start_time_);
+  }
 
  private:
   void update_timer();
@@ -54,6 +58,7 @@ class TimeoutDisk final : public Disk {
   Disk& disk_;
   Duration timeout_;
   TimePoint progress_time_;  ///< The start of the timeout.
+  TimePoint hang_start_time_;
   std::optional<TimePoint> deadline_;
   std::map<std::uint64_t, ReadCallback> callbacks_;  ///< Of the unfinished operations, in call order.
   std::uint64_t operation_count_ = 0;

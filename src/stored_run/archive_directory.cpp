@@ -2,28 +2,26 @@
 
 #include <unistd.h>
 
-#include <atomic>
 #include <limits>
-#include <thread>
+#include <random>
 
 #include "archive/archive_owner.h"
 #include "archive/archiver.h"
+#include "archive/stopped_archiver.h"
 #include "client/endpoint_file.h"
 #include "client/stored_cluster.h"
-#include "node/invocation_settings.h"
+#include "consensus/log_file.h"
 #include "platform/blocking_call.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
-#include "storage/timeout_disk.h"
-#include "stored_run/offline_archiver.h"
 
 namespace nudge {
 namespace {
 
 /// Creates the directory, and returns why it is not writable. Throws Error if its file system does not answer.
-std::error_code probe_archive_directory(const std::filesystem::path& directory, Duration timeout = kArchiveTimeout) {
-  return call_with_timeout("the --archive directory " + directory.string(), timeout, [directory] {
+std::error_code probe_archive_directory(const std::filesystem::path& directory) {
+  return call_with_timeout("the --archive directory " + directory.string(), kArchiveTimeout, [directory] {
     return capture_error([&] {
       create_shared_directory(std::filesystem::absolute(directory));
       check_system_call(::access((directory / ".").c_str(), R_OK));
@@ -36,63 +34,77 @@ std::error_code probe_archive_directory(const std::filesystem::path& directory, 
   });
 }
 
-std::string describe_incomplete_archive(const std::filesystem::path& archive_directory, const Error& error) {
+/// For a data directory whose writes hang.
+constexpr Duration kEndMarkTimeout = std::chrono::seconds(5);
+
+std::string describe_incomplete_archive(const std::filesystem::path& archive_directory, const std::string& error) {
   return fmt::format("the --archive directory {} lacks steps, which stay on the nodes' disks: {}",
-                     archive_directory.string(), error.what());
+                     archive_directory.string(), error);
 }
 
-/// Calls its argument between file operations. It owns all that it uses, since it is left behind if it hangs.
-using ArchiveAttempt = std::function<void(const std::function<void()>& report_progress)>;
-
-/// Calls `on_stall` if an operation hangs. Throws Error if that lasts beyond both its timeout and `may_retry`.
-void run_attempt(const ArchiveAttempt& attempt, std::optional<TimePoint> time_limit,
-                 const std::function<bool()>& may_retry, const std::function<void()>& on_stall) {
-  constexpr Duration kStallTime = std::chrono::seconds(5);
-  const auto progress_time = std::make_shared<std::atomic<TimePoint>>(std::chrono::steady_clock::now());
-  std::future<void> result = start_blocking_call(
-      [attempt, progress_time] { attempt([&] { *progress_time = std::chrono::steady_clock::now(); }); });
-  while (result.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
-    const TimePoint start_time = *progress_time;
-    const Duration wait_time = std::chrono::steady_clock::now() - start_time;
-    const Duration timeout = limit_timeout(kArchiveTimeout, start_time, time_limit);
-    if (wait_time >= kStallTime) on_stall();
-    if (wait_time >= timeout && !may_retry()) throw_error("it has not answered for {:.0f} s", to_seconds(wait_time));
-  }
-  result.get();
+bool is_claimed_archive(const std::filesystem::path& directory, const Variables& variables) {
+  std::error_code ignored_error;
+  return parse_archive_state(variables).is_claimed &&
+         weakly_canonical(get_archive_directory(variables) / kArchiveIdentityName, ignored_error) ==
+             weakly_canonical(absolute(directory) / kArchiveIdentityName, ignored_error);
 }
 
-/// Repeats `attempt` every second while it throws Error. Rethrows a PermanentArchiveError, or the last Error.
-void retry_archiving(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory,
-                     std::optional<TimePoint> time_limit, const std::function<bool()>& may_retry,
-                     const ArchiveAttempt& attempt) {
-  Step last_step;
-  try {
-    const StoredCluster stored({data_directory});
-    if (stored.has_run()) last_step = stored.get_run().committed_step;
-  } catch (const Error& error) {
-    throw PermanentArchiveError(error.what());
+/// Nodes that were killed have not marked their last step themselves. A failure leaves the mark to the other disks.
+void mark_last_step(const std::filesystem::path& data_directory, Step step) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kEndMarkTimeout;
+  std::vector<std::future<void>> results;
+  for (const std::filesystem::path& directory : expand_directories({data_directory})) {
+    results.push_back(start_blocking_call([directory, step] {
+      if (!exists(directory / kControlLogFileName)) return;
+      EndMarks marks = read_end_marks(*open_directory_read_only(directory));
+      if (marks.insert(step).second)
+        DirectoryWriter(directory).replace_file(kEndMarksFileName, encode_end_marks(marks));
+    }));
   }
-  if (last_step == Step{}) return;
-  bool is_marked = false;
-  const auto mark_unarchived_end = [&] {
-    if (std::exchange(is_marked, true)) return;
-    for (const std::filesystem::path& directory : expand_directories({data_directory}))
-      capture_error([&] { DirectoryWriter(directory).replace_file(kUnarchivedEndName, encode(last_step)); });
+  for (const std::future<void>& result : results) result.wait_until(deadline);
+}
+
+/// Runs a StoppedArchiver on `data_directory`. With `run_status`, that holds the disks of all nodes.
+StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_directory,
+                                           const std::filesystem::path& data_directory,
+                                           const std::optional<RunStatus>& run_status,
+                                           std::optional<TimePoint> time_limit,
+                                           const std::function<bool()>& may_retry) {
+  const StoredCluster stored({data_directory});
+  if (!stored.has_run() || stored.get_run().committed_step == Step{}) return {};
+  const StoredRun& run = stored.get_run();
+  if (run_status && !run.is_finished && !run.is_failed && run.committed_step < run.settings.final_step)
+    mark_last_step(data_directory, run.committed_step);
+  std::vector<std::unique_ptr<Disk>> disks;
+  StoppedNodes nodes{.run = run,
+                     .status = run_status.value_or(stored.get_status()),
+                     .has_all_disks = run_status.has_value(),
+                     .is_archive_claimed = [&] { return is_claimed_archive(archive_directory, run.variables); }};
+  for (const std::filesystem::path& directory : expand_directories({data_directory}))
+    nodes.disks.push_back(disks.emplace_back(open_directory_read_only(directory)).get());
+
+  bool has_warned = false;
+  const auto should_retry = [&](const std::string& error) {
+    if (!may_retry()) return false;
+    if (!std::exchange(has_warned, true))
+      print_to_stderr("{}{}. Retrying\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
+    return true;
   };
-  for (bool is_first = true;; is_first = false, std::this_thread::sleep_for(std::chrono::seconds(1))) {
-    try {
-      probe_archive_directory(archive_directory,
-                              limit_timeout(kArchiveTimeout, std::chrono::steady_clock::now(), time_limit));
-      return run_attempt(attempt, time_limit, may_retry, mark_unarchived_end);
-    } catch (const PermanentArchiveError&) {
-      throw;
-    } catch (const Error& error) {
-      mark_unarchived_end();
-      if (!may_retry()) throw;
-      if (is_first)
-        print_to_stderr("{}{}. Retrying\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
-    }
-  }
+  EventLoop loop;
+  const std::unique_ptr<Disk> archive = open_archive_directory(loop, archive_directory);
+  std::random_device random;
+  const ArchiveEnvironment environment{
+      loop, [&] { return std::uniform_int_distribution<std::uint64_t>()(random); },
+      [](const std::string& warning) { print_to_stderr("{}{}\n", kWarningPrefix, warning); }};
+  StoppedArchiver archiver(environment, *archive, std::move(nodes),
+                           {.time_limit = time_limit, .should_retry = should_retry});
+  StoppedArchiveResult result;
+  archiver.start([&](const StoppedArchiveResult& final_result) {
+    result = final_result;
+    loop.stop();
+  });
+  loop.run();
+  return result;
 }
 
 void check_kept_steps(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory) {
@@ -134,12 +146,12 @@ std::optional<std::string> complete_archive(const std::filesystem::path& archive
                                             const std::function<bool()>& may_retry) {
   if (archive_directory.empty()) return std::nullopt;
   try {
-    retry_archiving(archive_directory, data_directory, time_limit, may_retry, [=](const auto& report_progress) {
-      archive_remaining_steps(data_directory, archive_directory, status, report_progress);
-    });
-    return std::nullopt;
+    const StoppedArchiveResult result =
+        archive_stopped_nodes(archive_directory, data_directory, status, time_limit, may_retry);
+    if (!result.error) return std::nullopt;
+    return describe_incomplete_archive(archive_directory, result.error->message);
   } catch (const Error& error) {
-    return describe_incomplete_archive(archive_directory, error);
+    return describe_incomplete_archive(archive_directory, error.what());
   }
 }
 
@@ -147,7 +159,8 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
                                const std::filesystem::path& data_directory, std::optional<TimePoint> time_limit) {
   if (archive_directory.empty()) return;
   if (!time_limit) return check_kept_steps(archive_directory, data_directory);
-  const TimePoint deadline = std::max(*time_limit, std::chrono::steady_clock::now() + kMinFinalAuditTimeout);
+  const TimePoint deadline =
+      std::max(*time_limit, std::chrono::steady_clock::now() + ArchiveTimeouts{}.min_final_audit);
   std::future<void> result = start_blocking_call([=] { check_kept_steps(archive_directory, data_directory); });
   if (result.wait_until(deadline) != std::future_status::ready) throw Error(describe_final_audit_timeout());
   result.get();
@@ -157,16 +170,18 @@ std::optional<std::string> contribute_to_archive(const std::filesystem::path& ar
                                                  const std::filesystem::path& data_directory, TimePoint deadline) {
   if (archive_directory.empty()) return std::nullopt;
   const auto may_retry = [deadline] { return std::chrono::steady_clock::now() < deadline; };
+  StoppedArchiveResult result;
   try {
-    retry_archiving(archive_directory, data_directory, deadline, may_retry, [=](const auto& report_progress) {
-      const StepSet steps = contribute_remaining_steps(data_directory, archive_directory, report_progress);
-      if (!steps.is_empty()) print_to_stderr("archived {} from the nodes' disks\n", steps.format_steps());
-    });
-  } catch (const PermanentArchiveError& error) {
-    print_to_stderr("{}{}\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
+    result = archive_stopped_nodes(archive_directory, data_directory, std::nullopt, deadline, may_retry);
   } catch (const Error& error) {
-    return describe_incomplete_archive(archive_directory, error);
+    return describe_incomplete_archive(archive_directory, error.what());
   }
+  if (!result.written_steps.is_empty())
+    print_to_stderr("archived {} from the nodes' disks\n", result.written_steps.format_steps());
+  if (!result.error) return std::nullopt;
+  const std::string message = describe_incomplete_archive(archive_directory, result.error->message);
+  if (result.error->kind == ArchiveError::Kind::kUnavailable) return message;
+  print_to_stderr("{}{}\n", kWarningPrefix, message);
   return std::nullopt;
 }
 

@@ -27,7 +27,7 @@ void prepare_archive_directory(const std::filesystem::path& archive_directory,
                                                           const std::function<bool()>& may_retry);
 
 /// For a `run` that has finished. Throws Error if the archive lacks a kept step, if the last step is corrupt there,
-/// or if the check outlasts both `time_limit` and kMinFinalAuditTimeout.
+/// or if the check outlasts both `time_limit` and ArchiveTimeouts::min_final_audit.
 void check_archive_is_complete(const std::filesystem::path& archive_directory,
                                const std::filesystem::path& data_directory, std::optional<TimePoint> time_limit);
 

@@ -21,30 +21,30 @@ void ArchiveChecker::check_final_state() {
   try {
     for (const auto& [step, expected] : expected_.steps) {
       // DurabilityChecker requires a corrupted step to be intact on the nodes or in the archive.
-      if (step <= last_step && is_kept(step) && !injector_.has_corrupted_part(step)) check_step(archive, step);
+      if (step <= last_step && is_kept(step) && !injector_.has_corrupted_part(step))
+        check_stored_step({&archive}, expected_, step);
     }
-    check_history(archive);
+    check_archived_history(archive, expected_, last_step);
   } catch (const Error& error) {
     report_violation("{}", error.what());
   }
 }
 
-void ArchiveChecker::check_step(Disk& archive, Step step) {
-  const ExpectedStep& expected = expected_.steps.at(step);
+void check_stored_step(const std::vector<Disk*>& disks, const ExpectedRun& expected, Step step) {
+  const ExpectedStep& expected_step = expected.steps.at(step);
   Hash128 export_hash;
-  OfflineReader({&archive}).read_step(expected.commit, [&](const PatchRecord& record) {
-    export_hash = extend_export_hash(export_hash, record);
-  });
-  if (export_hash != expected.export_hash) report_violation("step {} differs from the reference's", step);
+  OfflineReader(disks).read_step(
+      expected_step.commit, [&](const PatchRecord& record) { export_hash = extend_export_hash(export_hash, record); });
+  if (export_hash != expected_step.export_hash) throw_error("step {} differs from the reference's", step);
 }
 
-void ArchiveChecker::check_history(Disk& archive) {
+void check_archived_history(Disk& archive, const ExpectedRun& expected, Step last_step) {
   const std::vector<Step> steps = list_archived_steps(archive);
-  for (Step step; step < cluster_.get_acknowledged_step();) {
+  for (Step step; step < last_step;) {
     for (const CommitRecord& commit : read_archived_commits(archive, steps, step + 1)) {
       if (commit.previous_step != std::exchange(step, commit.step) ||
-          commit.digest != expected_.steps.at(step).commit.digest) {
-        return report_violation("the commit of step {} differs from the reference's", step);
+          commit.digest != expected.steps.at(step).commit.digest) {
+        throw_error("the commit of step {} differs from the reference's", step);
       }
     }
   }

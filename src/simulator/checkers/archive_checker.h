@@ -9,6 +9,11 @@
 
 namespace nudge {
 
+/// Throws Error unless `disks` together hold `step`, equal to the reference's.
+void check_stored_step(const std::vector<Disk*>& disks, const ExpectedRun& expected, Step step);
+/// Throws Error unless `archive` has the reference's commits up to `last_step`.
+void check_archived_history(Disk& archive, const ExpectedRun& expected, Step last_step);
+
 /// Reads back, from the archive alone, each step that a --keep-every has selected and each at which an invocation has
 /// ended, and compares it and the whole commit history with the reference's.
 class ArchiveChecker final : public Checker {
@@ -20,8 +25,6 @@ class ArchiveChecker final : public Checker {
 
  private:
   [[nodiscard]] bool is_kept(Step step) const;
-  void check_step(Disk& archive, Step step);
-  void check_history(Disk& archive);
 
   SimulatedCluster& cluster_;
   const ExpectedRun& expected_;

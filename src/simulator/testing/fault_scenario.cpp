@@ -3,8 +3,10 @@
 #include <array>
 #include <cmath>
 
+#include "simulator/checkers/paused_stop_checker.h"
 #include "simulator/testing/disk_faults.h"
 #include "simulator/testing/machine_turnover.h"
+#include "simulator/testing/paused_stop.h"
 #include "stencil/application.h"
 #include "stencil/random_workload.h"
 
@@ -160,6 +162,30 @@ FaultScenario generate_disk_fault_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_paused_stop_scenario(std::uint64_t seed) {
+  SeededRandom random(~seed);
+  FaultScenario scenario{
+      .workload = stencil::parse_workload("mesh = {patches_per_node = 16, patch_cells = 4, fields = 1}\n"
+                                          "steps = {count = 48}\n"
+                                          "cost = {min_ms = 1.0, max_ms = 2.0}"),
+      .cost_scale = random.draw_element(std::array{10.0, 30.0, 100.0}),
+      .has_paused_stop = true};
+  ClusterOptions& cluster = scenario.simulation.cluster;
+  cluster.simulator = {.seed = seed, .profile = draw_profile(random)};
+  cluster.node_count = random.draw_element(std::array{3, 3, 4, 4, 4, 5, 6, 7, 9, 12});
+  cluster.machine.has_archive = true;
+  cluster.node = draw_node_options(random, scenario.workload.steps.count);
+  draw_memory_limits(seed, cluster.node);
+  if (random.draw_boolean(0.5)) return scenario;
+  ArchiveTimeouts& timeouts = cluster.node.archive_timeouts;
+  timeouts.operation = random.draw_log_uniform(2s, 60s);
+  timeouts.retry_interval = random.draw_log_uniform(100ms, 5s);
+  timeouts.min_probe_interval = random.draw_log_uniform(200ms, 10s);
+  timeouts.listing_lifetime_per_entry = random.draw_log_uniform(1us, 1s);
+  timeouts.position_interval = random.draw_log_uniform(10ms, 60s);
+  return scenario;
+}
+
 std::string describe_scenario(const FaultScenario& scenario) {
   const ClusterOptions& cluster = scenario.simulation.cluster;
   const RunSettings& settings = cluster.node.control.settings;
@@ -187,7 +213,10 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   if (scenario.turnover_event_count > 0)
     run_machine_turnover(run, scenario.turnover_event_count, scenario.simulation.cluster.simulator.seed);
   if (scenario.has_disk_faults) inject_disk_faults(run, scenario.simulation.cluster.simulator.seed);
+  std::vector<Step> stop_steps;
+  if (scenario.has_paused_stop) stop_steps = run_paused_stop(run, expected, scenario.simulation.cluster.simulator.seed);
   run.run_until_finished();
+  for (const Step step : stop_steps) check_stop_step_is_archived(run.get_cluster(), expected, step);
   if (scenario.resumed_step_count > 0) {
     apply_settings_change(scenario.settings_change, final_step, run.get_cluster());
     run.get_fault_injector().restart_cluster();

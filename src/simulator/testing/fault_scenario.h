@@ -18,6 +18,7 @@ struct FaultScenario {
   SettingsChange settings_change;        ///< Of that resume.
   std::size_t turnover_event_count = 0;  ///< See run_machine_turnover.
   bool has_disk_faults = false;          ///< See inject_disk_faults.
+  bool has_paused_stop = false;          ///< See run_paused_stop.
 };
 
 [[nodiscard]] FaultScenario generate_fault_scenario(std::uint64_t seed);
@@ -25,6 +26,8 @@ struct FaultScenario {
 [[nodiscard]] FaultScenario generate_turnover_scenario(std::uint64_t seed);
 /// A scenario of generate_fault_scenario on at least 5 nodes, with the faults of inject_disk_faults instead of its own.
 [[nodiscard]] FaultScenario generate_disk_fault_scenario(std::uint64_t seed);
+/// A tiny workload with an archive, whose run pauses, is stopped and is resumed.
+[[nodiscard]] FaultScenario generate_paused_stop_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.

@@ -1,0 +1,108 @@
+"""The stop of a paused run names an acknowledged step, and loses neither that step nor a consumer."""
+
+import re
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from blocked_syncs import install_sync_blocker
+from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster,
+                             ProcessGroup, get_status, run_nudge, wait_until)
+from test_archive_retries import block_file_creation
+from test_damaged_storage import check_export
+from test_run_key import NodeLauncher, kill_nodes
+
+
+@pytest.mark.parametrize(("victim", "has_archive"), [("coordinator", False), ("follower", False), ("follower", True)])
+def test_stop_of_paused_run_returns_an_acknowledged_step(processes: ProcessGroup, data_directory: Path, tmp_path: Path,
+                                                         monkeypatch: pytest.MonkeyPatch, victim: str,
+                                                         has_archive: bool) -> None:
+    blocking_link = install_sync_blocker(tmp_path, monkeypatch)
+    archive_options = ("--archive", tmp_path / "archive") if has_archive else ()
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 3, "--steps", ENDLESS_STEP_COUNT,
+                           "--keep-last", 1, *archive_options)
+    cluster.run.wait_for_lines(10)
+    index = (cluster.find_coordinator() + (victim == "follower")) % 3
+    blocking_link.symlink_to(f"n{index:02}/control.log")
+    # The other voters log commits that cannot be acknowledged.
+    time.sleep(1)
+    cluster.kill_nodes(index)
+    blocking_link.unlink()
+    cluster.wait_for_status(state="paused")
+    acknowledged_step = max(get_status(*cluster.get_connect_arguments(survivor))["committed_step"]
+                            for survivor in range(3) if survivor != index)
+    message = run_nudge("stop", *cluster.get_connect_arguments()).stderr
+    cluster.run.wait_for_exit(EXIT_RESUMABLE)
+
+    resume_step = cluster.get_status()["committed_step"]
+    note = f"note: a resume continues from step {resume_step}, whose commit may be on fewer than 3 disks until then\n"
+    assert message == (note if resume_step > acknowledged_step else "") + f"stopped at step {acknowledged_step}\n"
+    for step in (acknowledged_step, resume_step):
+        check_export(step, tmp_path, *(archive_options or ("--data-dir", data_directory)))
+
+
+def start_archiving_nodes(launcher: NodeLauncher, *options: object) -> list[BackgroundProcess]:
+    nodes = launcher.start_nodes("data", "--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 1, "--archive",
+                                 launcher.directory / "archive", *options)
+    kill_nodes([launcher.start_watch()])
+    wait_until(lambda: len(get_status(*launcher.connect_arguments)["nodes"]) == len(nodes), "all nodes are members")
+    wait_until((launcher.directory / "archive" / "run.identity").exists, "the run has claimed the archive")
+    return nodes
+
+
+def wait_for_pause(launcher: NodeLauncher) -> None:
+    wait_until(lambda: get_status(*launcher.connect_arguments)["state"] == "paused", "the run has paused")
+
+
+def test_stopped_nodes_archive_a_consumer_that_the_root_could_not(processes: ProcessGroup, tmp_path: Path,
+                                                                  monkeypatch: pytest.MonkeyPatch) -> None:
+    marker = block_file_creation("/archive/consumer-", tmp_path, monkeypatch)
+    launcher = NodeLauncher(processes, tmp_path)
+    nodes = start_archiving_nodes(launcher)
+    status = get_status(*launcher.connect_arguments)
+    watch = processes.start_nudge("watch", *launcher.connect_arguments, "--consumer", "reader", "--from",
+                                  status["committed_step"])
+    watch.wait_for_lines(1)
+    root = nodes.pop(launcher.addresses.index(status["nodes"][0]["address"]))
+    kill_nodes([watch, root])
+    marker.unlink()
+    wait_for_pause(launcher)
+    run_nudge("stop", *launcher.connect_arguments)
+    for node in nodes:
+        node.wait_for_exit(EXIT_RESUMABLE)
+    assert "reader" in get_status("--archive", tmp_path / "archive")["consumers"]
+
+
+def test_resume_keeps_the_step_that_only_other_nodes_than_the_first_have_marked(processes: ProcessGroup,
+                                                                                tmp_path: Path) -> None:
+    launcher = NodeLauncher(processes, tmp_path)
+    first, *survivors = start_archiving_nodes(launcher)
+    kill_nodes([first])
+    wait_for_pause(launcher)
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    message = run_nudge("stop", *launcher.connect_arguments).stderr
+    for node in survivors:
+        node.wait_for_stderr("lacks steps")
+    kill_nodes(survivors)
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    resume_step = get_status("--data-dir", tmp_path / "data")["committed_step"]
+    launcher.run_nodes("data", "--scale", 3, "--steps", resume_step + 20, "--archive", tmp_path / "archive")
+    for step in (int(re.findall(r"stopped at step (\d+)", message)[0]), resume_step):
+        check_export(step, tmp_path, "--archive", tmp_path / "archive")
+
+
+def test_nodes_that_stop_one_after_the_other_archive_the_last_logged_step(processes: ProcessGroup,
+                                                                          tmp_path: Path) -> None:
+    """Each of 2 survivors of 4 nodes holds a part of the step. Neither runs while the other one archives."""
+    launcher = NodeLauncher(processes, tmp_path)
+    launcher.addresses.append(processes.reserve_address())
+    nodes = start_archiving_nodes(launcher)
+    kill_nodes(nodes[2:])
+    wait_for_pause(launcher)
+    for node in nodes[:2]:
+        node.process.send_signal(signal.SIGUSR1)
+        node.wait_for_exit(EXIT_RESUMABLE)
+    step = get_status("--data-dir", tmp_path / "data" / "n00", tmp_path / "data" / "n01")["committed_step"]
+    check_export(step, tmp_path, "--archive", tmp_path / "archive")
