@@ -20,6 +20,12 @@ constexpr double kStallReduction = 0.1;
 /// The limiter changes the equations, so the cycles after a failed test reduce its residual only to this share.
 constexpr double kLimiterReduction = 0.03;
 constexpr int kMaxTestCount = 32;
+/// If the rounding of the solution exceeds this share of the source, a single refinement has a large error of its own.
+constexpr double kLargeRoundingShare = 1e-6;
+constexpr int kExtendedRefinementCount = 3;
+/// If the limiter changes the fluxes by more than this multiple of the target residual, their rounding errors act as a
+/// source.
+constexpr double kMaxLimiterFluxRatio = 10 / std::numeric_limits<double>::epsilon();
 /// If less of an image's square is outside the stored images, its norm would be inaccurate, and the method restarts.
 constexpr double kMinOrthogonalShare = 1e-8;
 /// Bounds the relative rounding error of an inner product.
@@ -89,6 +95,7 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, double tolerance,
   KrylovUpdate update = is_guess  ? plan_guess(tolerance, products)
                         : is_test ? plan_test(name, tolerance, products)
                                   : plan_direction(products);
+  if (update.step.action == KrylovAction::kOmitInterpolation) return update;
   const bool is_finite = std::isfinite(recent_norms_.back());
   if (is_finite && recent_norms_.back() <= test_norm_) {
     // The updated residual drifts from the true one where large directions cancel, as they do in a slow iteration.
@@ -140,14 +147,17 @@ KrylovUpdate KrylovControl::plan_test(std::string_view name, double tolerance, s
   const double solution_norm = std::sqrt(products[kSolutionSquared]);
   const bool is_limited = products[kLimitedLinkCount] > 0;
   // The rounding of the solution can hide a smooth residual, which has a far larger error. A refinement removes that.
-  const bool needs_refinement = options_.is_stiff && test_count_ == 0;
+  const int refinement_count = rounding_norm > kLargeRoundingShare * reference_norm_ ? kExtendedRefinementCount : 1;
+  const bool needs_refinement = options_.is_stiff && test_count_ < refinement_count;
   // The equations with the terms of the previous test are conservative too, so they serve if they keep the bounds.
   const bool keeps_bounds = excess <= tolerance * solution_norm;
   const bool is_solved = is_limited ? keeps_bounds && test_norm_ == target_norm_ : norm <= target_norm_ + rounding_norm;
+  const bool rounds_source_away = is_limited && !keeps_bounds && norm > kMaxLimiterFluxRatio * target_norm_;
   if (norm <= target_norm_ || (is_solved && !needs_refinement)) {
     test_norm_ = norm;
-  } else if (++test_count_ == kMaxTestCount) {
-    if (options_.has_limiter) return {{.action = KrylovAction::kOmitInterpolation}};
+  } else if (options_.has_limiter && (test_count_ == kMaxTestCount || rounds_source_away)) {
+    return {{.action = KrylovAction::kOmitInterpolation}};
+  } else if (test_count_++ == kMaxTestCount) {
     throw Error(
         fmt::format("'{}' has not converged: after {} restarts its true relative residual is {:.3g}, of which rounding "
                     "explains {:.3g}, "

@@ -21,7 +21,8 @@ the same code with the volumes as weights.
 
 **True residual.** A stiff solve, or one of over 16 cycles, ends with one exchange and one round trip that compute f - A u. It is accepted
 within the tolerance plus eps |diagonal u|. A stiff solve refines once even below that, because the rounding of u can hide a smooth
-residual. Other solves take no further round.
+residual. Other solves take no further round. One refinement left errors of 5e-5 in the energy of 4 of 3,000 conduction problems with b
+of 1e11 and 1e13. So there are three if the rounding exceeds 1e-6 of the source, and the largest error is 6e-8.
 
 **Row sums.** Disconnected regions have a mode each, which the survey cannot see. The algebraic multigrid took a diagonal below 1e-14 of
 its terms for a null space, and one mean was off by 5% with a residual at rounding level. Such a diagonal now comes from row sums, and the

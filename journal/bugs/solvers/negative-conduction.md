@@ -25,6 +25,11 @@ exceed the bounds.
 
 These problems take 23.6 cycles on average instead of 18.0, and some with a strong anisotropy over 100.
 
+**A bug of that restart.** Stiff planes lost up to 26% of their energy in a random test of conservation. If the 32nd test had a residual
+below the target of its round, the restart was taken for convergence, and the emptied solution was clamped to its bound. My own sweep
+had no such case. These problems also showed that the limiter's fluxes can be 1e10 times the source, whose rounding then acts as a
+source of 1e-7. Such a solve now restarts without interpolation at once.
+
 **Not tried.** Frozen limiter factors in the operator: the gathered level would not match it, which
 [stalls anisotropic solves](anisotropy-on-closed-lines.md). Clipping and rescaling the result moves heat between independent lines.
 
