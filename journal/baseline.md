@@ -109,3 +109,15 @@ address was not inspected. Slower tasks make lost time look better, so compare `
 No symbol of the runtime exceeds 1.2% of core time, and no change came of the profile. Zero-filling is 0.1% on drift and
 hashing 0.2%. The largest items are TCP, frame authentication and the copy before `O_DIRECT` writes; the last two are
 untried candidates for a faster GHASH and for aligned receive buffers.
+
+## The cost of later checks
+
+The checks that were added between 48feb99 and 9f15902 cost no measurable speed on three workloads. These are steps per hour of
+`nudge run --nodes 24 --pin --keep-last 2` on an idle virtual machine of 32 cores,
+as the median and range of 3 alternating runs. The last digests are equal.
+
+| workload | steps | 48feb99 | 9f15902 |
+|---|---|---|---|
+| `campaign` | 12 | 3,946 (3,943 to 3,948) | 3,941 (3,917 to 3,942) |
+| `drift` | 20 | 12,931 (12,898 to 13,034) | 13,018 (12,795 to 13,052) |
+| `uniform` | 100 | 32,922 (32,393 to 33,006) | 33,087 (32,531 to 33,150) |

@@ -93,3 +93,14 @@ That switch comes too late for short runs. Seconds on 16 nodes of an idle machin
 | 9cad507 | 2.93 | 2.86 | 5.99 | 3.69 |
 | the same, always through the cache | 2.47 | 2.65 | 6.26 | 3.47 |
 | the same, without spilling | 2.69 | 2.76 | 5.05 | 3.40 |
+
+## Peak memory against the bound
+
+This table gives the peak resident memory of the largest of 16 nodes in three runs, with shared memory counted at both
+ends. It was measured at commit 321335c, on a busy 32-core virtual machine with one disk. 
+
+| program | state per node | `--commit-interval` | steps | peak memory, MiB | bound, MiB |
+|---|---|---|---|---|---|
+| `nudge_flux_euler`, compressed 2.2 to 2.5x | 10 MiB | 1 | 24 | 134 to 143 | 150 |
+| `nudge_flux_euler` | 10 MiB | 100 | 200 | 121 to 139 | 150 |
+| `nudge_heat` | 8 MiB | 100 | 800 | 95 to 104 | 140 |

@@ -110,3 +110,31 @@ On machines, a disk with syncs of 500 ms stalled Euler for 19 s after its exclus
   now repeats its former load.
 - A megabyte on a link of 160 KB/s delayed heartbeats until the node was evicted (simulated). The size now adapts.
 - Two busy processes gave an idle node a CPU delay of 0.9, which is near what traffic gives a working one. The typical delay is now added to the probed one.
+
+## Single faults on 12 machines
+
+On 12 machines, at commits 22b26eb to 117a682, against the same run with one node killed. The target is 90%.
+
+| fault of one node; * on the coordinator | `drift` | refined Euler |
+|---|---|---|
+| tasks 3 and 20 times slower | 105%, 104% | |
+| 2 and 8 busy processes | 100%†, 99%* | 102%* (2) |
+| frozen for 100 and 900 ms of each second | 107%, 92%* | **86%***, 106% (400 ms) |
+| syncs of 100 ms | 98%* | 97%* (500 ms) |
+
+† That fault ended after 20 steps, and the node was readmitted.
+
+Further faults followed each other in one long run of `drift`, where a step took 455 ms with 12 healthy machines. With
+one killed it took about 495 ms, in other runs.
+
+| fault | ms per step | adapted after |
+|---|---|---|
+| 50 Mbit/s | about 500 | 25 s |
+| 20% packet loss | about 485 | 14 s |
+| 200 Mbit/s | about 470 | not excluded |
+| a disk capped at 10 MiB/s | about 455 | 7 s; writers chose other replicas, without a warning |
+
+Simulated, `benchmarks/degraded_nodes.py workloads/drift.toml --nodes 12 --node 11 --network slow --steps 90` gives 99
+to 110% for 19 faults, from mild ones to a twentieth of a core, 0.5 Mbit/s and 40% packet loss. The adaptation costs up
+to 9 s more than a dead node does, and 21 s for the twentieth of a core. The samples take at most 0.08% of a core on
+average, and 1% on the tree root of 200 simulated nodes.

@@ -1,6 +1,6 @@
 # Long campaigns
 
-The question was what breaks or grows in a million steps and many jobs. `docs/reference/performance.md` has the current figures.
+The question was what breaks or grows in a million steps and many jobs. [The figures](release-0.1-figures.md#a-million-steps) are those of release 0.1.
 
 ## The rate of very short steps: no change
 

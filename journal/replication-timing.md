@@ -115,3 +115,21 @@ On 200 machines, most nodes waited 70 ms or more at each reduction, and the copi
 
 `turbulence_3d`, `solver` and uniform Euler gained nothing beyond the noise either. The copies did move: on 200 machines overhead fell from 28 to 18%, and idle time rose from 17 to 31%.
 Our explanation is that the last node is never idle, so it still pays in full in the next step, and is then the last again. Idle time is free only if the plan of loans counts each node's unsent copies. That was not built, and the code was removed.
+
+## Every step against only the last
+
+This table gives milliseconds per step with every step committed, and with only the last (`--commit-interval 1000`). The
+prototype sends and syncs the same states without compression, hashes, authentication or a log, and its second figure
+has no copies at all. The journal has [the lower bound](#what-a-copy-costs).
+
+| workload | machines | steps | commit | every step | only the last | difference | prototype |
+|---|---|---|---|---|---|---|---|
+| `uniform` | 12 | 50 | 26e287c | 180 (180 to 182) | 143 (141 to 148) | 37 | 171 - 137 = 34 |
+| `drift` | 12 | 20 | 2439961 | 501 (494 to 508) | 398 (391 to 399) | 103 | 475 - 362 = 113 |
+| `turbulence_3d` | 12 | 8 | 26e287c | 1,453 (1,443 to 1,457) | 1,332 (1,291 to 1,356) | 121 | 1,360 - 1,183 = 177 |
+| refined Euler | 27 | 20 | 2439961 | 522 (518 to 568) | 309 (308 to 309) | 213 | |
+| `uniform`, 24 pinned nodes | 1 | 100 | before 321335c | 109.5 (109.5 to 109.7) | 105.2 (104.4 to 105.5) | 4.3 | |
+| `campaign`, 24 pinned nodes | 1 | 10 | before 321335c | 888 (887 to 888) | 882 (881 to 883) | 6 | |
+
+Nudge's differences understate the cost a little, because a run with one commit pays for that one, and spills its
+messages.

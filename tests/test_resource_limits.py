@@ -13,7 +13,7 @@ from cluster_harness import BINARY_DIRECTORY, ProcessGroup, run_nudge, run_progr
 
 PROGRAM = "chain_application"
 BASE_BOUND_BYTES = 100 << 20
-BOUND_TOLERANCE = 1.5  # docs/internals/storage.md gives the bound as approximate.
+BOUND_TOLERANCE = 1.5  # docs/operations/sizing.md gives the bound as approximate.
 TRAP_PARAMETERS = ["has_traps", pytest.param("has_sse_traps", marks=pytest.mark.skipif(
     platform.machine() != "x86_64", reason="only x86-64 has MXCSR"))]
 

@@ -1,4 +1,4 @@
-"""Interprets the patches of the mesh library. docs/guide/mesh.md gives the stored layout."""
+"""Interprets the patches of the mesh library. docs/reference/mesh-formats.md gives the stored layout."""
 
 import re
 import struct

@@ -11,7 +11,7 @@
 
 namespace nudge {
 
-/// Set when the run is founded, and never changed. docs/guide/continuing.md gives the format.
+/// Set when the run is founded, and never changed. docs/reference/control-files.md gives the format.
 inline constexpr const char* kOriginVariable = "origin";
 /// Follows the refusal of a resume with another identity.
 inline constexpr const char* kContinuationAdvice =

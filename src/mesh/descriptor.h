@@ -1,4 +1,4 @@
-// The small state of a mesh patch that its stages are built from. docs/guide/mesh.md gives the stored layout.
+// The small state of a mesh patch that its stages are built from. See docs/reference/mesh-formats.md.
 #pragma once
 
 #include <array>

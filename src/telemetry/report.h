@@ -1,4 +1,4 @@
-// The --report file. docs/reference/commands.md defines its keys.
+// The --report file. docs/reference/status-and-report.md defines its keys.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -108,10 +108,11 @@ def test_example_builds_from_the_cpack_archive(name: str, sdk_option: str, tmp_p
     check_local_run(build_directory / name, tmp_path / "data", *tmp_path.glob(f"source/{name}.toml"), "--steps", 5)
 
 
-def test_program_of_the_porting_guide_runs(sdk_option: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize("page", ["start.md", "guide/porting.md"])
+def test_first_program_of_a_manual_page_runs(page: str, sdk_option: str, tmp_path: Path) -> None:
     project = tmp_path / "project"
     project.mkdir()
-    code_blocks = re.findall("```cpp(.*?)```", (REPOSITORY / "docs/guide/porting.md").read_text(), re.DOTALL)
+    code_blocks = re.findall("```cpp(.*?)```", (REPOSITORY / "docs" / page).read_text(), re.DOTALL)
     (project / "heat.cpp").write_text(code_blocks[0])
     shutil.copy(REPOSITORY / "examples/heat/CMakeLists.txt", project)
     check_local_run(build_project(project, tmp_path, sdk_option) / "heat", tmp_path / "data")
