@@ -72,6 +72,7 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [copy-counts](copy-counts.md): copy counts that never overstate.
 - [lost-patches](lost-patches.md): naming the patches of a lost segment.
 - [archive-confirmation](archive-confirmation.md): reading a step back before deleting its copies.
+- [one-archive-writer](one-archive-writer.md): the same writer for running and stopped nodes.
 - [stored-settings](stored-settings.md): settings that belong to the run, and `prune`.
 
 ## Campaigns and clients
