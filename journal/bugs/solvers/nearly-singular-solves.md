@@ -14,6 +14,8 @@ anisotropy up to 1e7, insulating strips, and three kinds of guess. *Wrong* means
 | and row sums in the algebraic multigrid | 0 | 40 | 20.1 |
 | and [the last resort of the limiter](negative-conduction.md), and the rounding of both parts of u | 0 | 34 | 20.0 |
 
+The final version, on 2,973 new problems: 80 failed, one had an integral of 2e-8, and one direct solve a residual of 5.9 times the bound.
+
 **Constant modes.** The image of a constant is the row sums s. If their sum is below 0.1 of the median conductance, the solve takes
 f - c s with c = sum(f) / sum(s), removes the s-weighted mean of each direction, and adds c. The images are not corrected for these means.
 Instead the root removes the residual's sum in each cycle, which is the same, and needs no further inner product. Singular planes use
