@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
-#include "mesh/edge_extrapolation.h"
 #include "mesh/halo.h"
 #include "mesh/prolongation.h"
 #include "mesh/region.h"
 #include "mesh/regrid_agreement.h"
+#include "mesh/shared_faces.h"
 #include "mesh/state_checks.h"
 #include "mesh/volume_weights.h"
 
@@ -108,48 +108,10 @@ class PublishPlanOperation final : public ApplyPlanOperation {
   }
 };
 
-/// A patch that refines first gets one layer of ghost cells, so that its children do not depend on where patches end.
 class RefineOperation final : public ApplyPlanOperation {
  public:
-  RefineOperation() : ApplyPlanOperation("refine") {}
-
-  void compile(Program& program) override {
-    ApplyPlanOperation::compile(program);
-    specs_ = program.fields;
-    for (const Field field : program.persistent_fields) {
-      FieldSpec& spec = specs_[field.index];
-      if (spec.prolongation == Prolongation::kLimited) padded_fields_.push_back(field);
-      spec.halo_width = 1;
-      spec.corner_ghosts = spec.repeats_last_ghost = false;
-      spec = create_field_spec(program.topology, spec.name, static_cast<const FieldOptions&>(spec));
-      spec.boundary_kernels = program.fields[field.index].boundary_kernels;
-      spec.clamps_twist_shift = true;
-      spec.fills_walls = false;
-    }
-    send_task_ = program.add_task_type("send_regrid_halos", [this](const PatchStage& stage, TaskContext& task) {
-      get_exchange(stage).send_current_halos(task);
-    });
-    pad_task_ = program.add_task_type("receive_regrid_halos", std::bind_front(&RefineOperation::pad_fields, this));
-  }
-
-  [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
-    const RegridSummary regrid = stage.get_cursor().get_regrid_summary();
-    return !stage.is_setup_step() && !padded_fields_.empty() &&
-           (regrid.change == Refinement::kRefine || regrid.refining_links != 0);
-  }
-
-  void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
-    const HaloExchange exchange = get_exchange(stage);
-    builder.add_task(send_task_, 0, TaskKind::kCommunication);
-    for (const Field field : padded_fields_) builder.reads(get_current_block(field));
-    exchange.declare_sends(builder);
-    if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return;
-    builder.add_task(pad_task_, 0, TaskKind::kCommunication);
-    for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
-      builder.reads(get_current_block(padded_fields_[slot])).writes(stage.program.get_output_block(slot));
-    }
-    exchange.declare_receives(builder);
-  }
+  RefineOperation(const RefinementSourceOperation& source, const ShareFacesOperation& shared_faces)
+      : ApplyPlanOperation("refine"), source_(source), shared_faces_(shared_faces) {}
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
     if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return index + 1;
@@ -167,6 +129,7 @@ class RefineOperation final : public ApplyPlanOperation {
         run_initializer(successor, child);
       } else {
         for (const Field field : stage.program.persistent_fields) prolong_field(stage, parent, field, location, child);
+        shared_faces_.copy_to_child(stage, parent, successor, child);
       }
       complete_successor(successor, child);
     }
@@ -175,57 +138,19 @@ class RefineOperation final : public ApplyPlanOperation {
   }
 
  private:
-  [[nodiscard]] HaloExchange get_exchange(const PatchStage& stage) const {
-    return {stage, padded_fields_, MessageChannel(index, 0), stage.get_cursor().get_regrid_summary().refining_links,
-            specs_};
-  }
-
-  void pad_fields(const PatchStage& stage, TaskContext& task) const {
-    const std::span<const InputView> views = get_exchange(stage).receive_halos(task, scope.loop_depth);
-    for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
-      const FieldSpec& spec = specs_[padded_fields_[slot].index];
-      const Box padded_box = spec.get_padded_box();
-      const MutableBytes bytes = task.resize_block(stage.program.get_output_block(slot),
-                                                   spec.count_values(padded_box) * sizeof(double), Lifetime::kStep);
-      const OutputView padded = make_view(view_as<double>(bytes).data(), padded_box);
-      copy_values(spec, views[slot], padded, spec.owned_box);
-      for (int axis = 0; axis < spec.dimension_count; ++axis) {
-        for (const bool is_upper : {false, true}) {
-          const Box layer = get_layer(spec.owned_box, axis, is_upper ? spec.owned_box.upper[axis] : -1);
-          if (stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) {
-            extrapolate_layer(spec, views[slot], padded, axis, layer, true);
-          } else {
-            copy_values(spec, views[slot], padded, layer);
-          }
-        }
-      }
-    }
-  }
-
   void prolong_field(const PatchStage& stage, const PatchEditor& parent, Field field, const PatchLocation& location,
                      PatchEditor& child) const {
-    const FieldSpec& spec = specs_[field.index];
+    const FieldSpec& spec = stage.program.fields[field.index];
     const BlockId block = get_current_block(field);
-    CoarsePatch coarse{.values = view_field(spec, parent.read_block(block)), .geometry = stage.get_geometry()};
-    coarse.rescaling_tolerance = compute_rescaling_tolerance(spec, coarse.values);
-    for (int face = 0; face < 2 * spec.dimension_count; ++face) {
-      if (stage.program.topology.touches_wall(stage.get_location(), face / 2, face % 2 == 1)) {
-        coarse.faces[face / 2][face % 2] = FaceData::kWall;
-      }
-    }
-    if (const std::size_t slot = find_handle(padded_fields_, field); slot < padded_fields_.size()) {
-      const ConstBytes padded = parent.read_block(stage.program.get_output_block(slot));
-      coarse.values = make_view(view_as<double>(padded).data(), spec.get_padded_box());
-    }
+    const CoarsePatch coarse =
+        source_.view_source(stage, field, parent.read_block(source_.get_source_block(stage.program, field)));
     const Box box = get_child_box(spec, location, false);
     const auto values = view_as<double>(child.resize_block(block, spec.get_size_bytes(), Lifetime::kPersistent));
     prolong_values(spec, coarse, make_view(values.data(), box), box);
   }
 
-  std::vector<FieldSpec> specs_;
-  std::vector<Field> padded_fields_;
-  TaskType send_task_ = 0;
-  TaskType pad_task_ = 0;
+  const RefinementSourceOperation& source_;
+  const ShareFacesOperation& shared_faces_;
 };
 
 /// Siblings that coarsen send their data to the first of them, which spawns the parent.
@@ -357,7 +282,9 @@ void add_regrid_operations(Program& program) {
   program.add_operation<CheckStateOperation>();
   add_agreement_operation(program);
   program.add_operation<PublishPlanOperation>();
-  program.add_operation<RefineOperation>();
+  const auto& source = program.add_operation<RefinementSourceOperation>();
+  const auto& shared_faces = program.add_operation<ShareFacesOperation>(source);
+  program.add_operation<RefineOperation>(source, shared_faces);
   program.add_operation<CoarsenOperation>();
   program.add_operation<ContinuePatchOperation>();
 }
