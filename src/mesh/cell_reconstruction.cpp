@@ -157,9 +157,15 @@ void limit_components_together(std::span<CellReconstruction> components, int slo
   thread_local std::vector<CoupledComponent> coupled;
   coupled.clear();
   for (CellReconstruction& cell : components) {
-    const double magnitude = cell.bounds.get_magnitude();
+    // Mixed terms and extrapolated differences come from cells that are not among the bounds.
+    double variation = cell.bounds.get_width();
+    for (int slot = 0; slot < slot_count; ++slot) {
+      variation = std::max({variation, std::abs(cell.cross[slot]), std::abs(cell.differences[slot][0]),
+                            std::abs(cell.differences[slot][1])});
+    }
+    const double magnitude = std::max(cell.bounds.get_magnitude(), variation);
     // The comparison also excludes NaNs and infinities.
-    if (cell.bounds.get_width() > kNoiseRatio * magnitude) coupled.push_back({&cell, magnitude});
+    if (variation > kNoiseRatio * magnitude) coupled.push_back({&cell, magnitude});
   }
   // Small components form groups of their own, because they can also be related quantities in another unit.
   std::ranges::sort(coupled, {}, &CoupledComponent::magnitude);

@@ -200,6 +200,21 @@ TEST(CoupledComponents, KeepTheirLinearRelationsAndBounds) {
   }
 }
 
+TEST(CoupledComponents, KeepTheirSumIfOneVariesOnlyInDiagonalNeighbors) {
+  const RegriddedProfile setup{.mesh = {.root_patches = {3, 3}, .patch_cells = 8, .max_level = 2},
+                               .options = {.halo_width = 2, .component_count = 3},
+                               .profile = [](const Point& center, const Point&, int component) {
+                                 const double first = hash_point(center, 0) < 0.2 ? 0.5 : 0,
+                                              second = 0.5 * hash_point(center, 1);
+                                 return std::array{first, second, 1 - first - second}[component];
+                               }};
+  double max_error = 0;
+  setup.visit_cells([&](const VisitedCell& cell) {
+    max_error = std::max(max_error, std::abs(cell.values[0] + cell.values[1] + cell.values[2] - 1));
+  });
+  EXPECT_LT(max_error, 1e-13);
+}
+
 /// The largest error of a refined sine wave in component 0, beside `others`.
 double measure_wave_error(int cell_count, const CellProfile& others, bool limits_components_separately = false) {
   return measure_max_error(
