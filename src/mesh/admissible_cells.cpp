@@ -48,9 +48,9 @@ void SavedCells::restore_cells(std::span<const Index> cells) const {
   });
 }
 
-void mix_until_admissible(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& state,
+bool mix_until_admissible(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& state,
                           const Index& cell) {
-  if (is_cell_admissible(field, state.get_address(cell), state.component_stride)) return;
+  if (is_cell_admissible(field, state.get_address(cell), state.component_stride)) return true;
   std::vector<double> means;
   Box box;
   for (int radius = 1; box != field.owned_box; radius *= 2) {
@@ -67,14 +67,21 @@ void mix_until_admissible(const FieldSpec& field, const PatchGeometry& geometry,
     box.for_each_index([&](const Index& index) {
       for (int component = 0; const double mean : means) *state.get_address(index, component++) = mean;
     });
-    return;
+    return true;
   }
-  const Point center = geometry.get_cell_center(cell);
-  throw Error(
-      fmt::format("the flux correction of field '{}' at ({:g}) cannot satisfy its is_admissible: neither patch can "
-                  "take the flux of "
-                  "the other, after which this one has the mean ({:g}); reduce the timestep",
-                  field.name, fmt::join(std::span(center).first(field.dimension_count), ", "), fmt::join(means, ", ")));
+  return false;
+}
+
+void check_unrepaired_cells(const FieldSpec& field, const PatchGeometry& geometry, const InputView& state,
+                            std::span<const Index> cells) {
+  for (const Index& cell : cells) {
+    if (is_cell_admissible(field, state.get_address(cell), state.component_stride)) continue;
+    const Point center = geometry.get_cell_center(cell);
+    throw Error(fmt::format(
+        "field '{}' fails its is_admissible at ({:g}) after a flux correction, because neither of two patches can take "
+        "the flux of the other; reduce the timestep",
+        field.name, fmt::join(std::span(center).first(field.dimension_count), ", ")));
+  }
 }
 
 }  // namespace nudge::mesh

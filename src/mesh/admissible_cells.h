@@ -32,8 +32,12 @@ class SavedCells {
 };
 
 /// Sets the smallest box around `cell` whose weighted mean is admissible to that mean. Its radius is 0 or a power of 2.
-/// Throws Error if not even the mean of the patch is admissible.
-void mix_until_admissible(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& state,
-                          const Index& cell);
+/// Returns false, and changes nothing, if not even the mean of the patch is admissible.
+[[nodiscard]] bool mix_until_admissible(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& state,
+                                        const Index& cell);
+
+/// Throws Error if one of `cells`, for which mix_until_admissible has failed, is still inadmissible.
+void check_unrepaired_cells(const FieldSpec& field, const PatchGeometry& geometry, const InputView& state,
+                            std::span<const Index> cells);
 
 }  // namespace nudge::mesh

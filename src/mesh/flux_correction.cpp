@@ -181,6 +181,7 @@ void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builde
     if (!awaits_rejection(stage, link)) continue;
     if (!std::exchange(has_rejection_task, true)) {
       builder.add_task(rejection_task_, 0, TaskKind::kCommunication).writes(get_current_block(state_));
+      if (const auto block = stage.program.fields[state_.index].unrepaired_cells_block) builder.writes(*block);
     }
     builder.receives(link.id, get_channel(stage, 0).get_receive_tag(link));
   }
@@ -297,8 +298,12 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
     faces.add_fluxes(spec, stage.get_geometry(), excess, state);
   }
   // The amount that returns can have left the cell at the face in the second substep.
-  for (const Index& cell : saved_cells.list_invalidated_cells())
-    mix_until_admissible(spec, stage.get_geometry(), state, cell);
+  for (const Index& cell : saved_cells.list_invalidated_cells()) {
+    if (mix_until_admissible(spec, stage.get_geometry(), state, cell) || !spec.unrepaired_cells_block) continue;
+    const BlockId block = *spec.unrepaired_cells_block;
+    view_as<Index>(task.resize_block(block, task.read_block(block).size() + sizeof(Index), Lifetime::kStep)).back() =
+        cell;
+  }
 }
 
 }  // namespace nudge::mesh

@@ -165,7 +165,7 @@ TEST(FluxCorrection, KeepsCellsAdmissibleAndConserves) {
   }
 }
 
-TEST(FluxCorrection, FailsIfNeitherLevelCanSupplyAFlux) {
+void run_with_excessive_flux(bool applies_floor) {
   Simulation<2> simulation({.root_patches = {2, 1}, .patch_cells = 4, .max_level = 1, .refine_initial_state = true});
   const Field density = simulation.add_field(
       "density", {.halo_width = 1, .is_admissible = [](std::span<const double> values) { return values[0] > 0; }});
@@ -175,8 +175,15 @@ TEST(FluxCorrection, FailsIfNeitherLevelCanSupplyAFlux) {
   simulation.add_flux_update("advect", density, 1.0, [](Region& region, int axis, const OutputView& flux) {
     region.for_each_face(axis, [&](const Index& face) { flux(face) = region.get_geometry().level; });
   });
-  EXPECT_THAT([&] { return run_simulation(simulation, 2); },
+  if (applies_floor)
+    simulation.add_kernel("floor", create_profile_kernel(density, [](const Point&) { return 1; })).writes(density);
+  static_cast<void>(run_simulation(simulation, 3));
+}
+
+TEST(FluxCorrection, FailsIfNeitherLevelCanSupplyAFluxAndTheResultWouldBeStored) {
+  EXPECT_THAT([] { run_with_excessive_flux(false); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("is_admissible")));
+  EXPECT_NO_THROW(run_with_excessive_flux(true));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "mesh/admissible_cells.h"
 #include "mesh/halo.h"
 #include "mesh/prolongation.h"
 #include "mesh/region.h"
@@ -40,7 +41,7 @@ void complete_successor(PatchStage& successor, PatchEditor& patch) {
   successor.descriptor.store_to(patch);
 }
 
-/// Refuses to store a state that is not finite.
+/// Refuses to store a state that is not finite, or that a flux correction has made inadmissible.
 class CheckStateOperation final : public Operation {
  public:
   CheckStateOperation() : Operation("check_state") {}
@@ -52,11 +53,21 @@ class CheckStateOperation final : public Operation {
         if (contains_handle(operation->accesses.written_fields, field)) add_handle(writers, operation->name);
       }
       if (!writers.empty()) origins_.emplace_back(field, fmt::format("'{}'", fmt::join(writers, "', '")));
+      if (FieldSpec& spec = program.fields[field.index]; spec.is_admissible) {
+        spec.unrepaired_cells_block = program.reserve_block(fmt::format("unrepaired cells of '{}'", spec.name));
+      }
     }
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
-    for (const auto& [field, origin] : origins_) check_finite_fields(stage, outcome.get_patch(), {&field, 1}, origin);
+    const PatchEditor& patch = outcome.get_patch();
+    for (const auto& [field, origin] : origins_) {
+      check_finite_fields(stage, patch, {&field, 1}, origin);
+      if (const FieldSpec& spec = stage.program.fields[field.index]; spec.unrepaired_cells_block) {
+        check_unrepaired_cells(spec, stage.get_geometry(), view_field(spec, patch.read_block(get_current_block(field))),
+                               view_as<Index>(patch.read_block(*spec.unrepaired_cells_block)));
+      }
+    }
     check_scalars(stage);
     return index + 1;
   }

@@ -24,6 +24,9 @@ struct FieldSpec : FieldOptions {
   std::array<BoundaryKernel, 3> boundary_kernels;  ///< By axis.
   std::vector<Field> boundary_inputs;
   std::optional<BlockId> halo_block;  ///< The received halos in the order of the links. See halo_reuse.h.
+  /// The cells that the flux corrections of this step have left inadmissible. A retry or a later kernel can repair
+  /// them, so the step fails only if they would be stored.
+  std::optional<BlockId> unrepaired_cells_block;
   /// Keeps a shifted ghost value between the two nearest values, because it becomes a bound of the limiter.
   bool clamps_twist_shift = false;
   bool fills_walls = true;  ///< Otherwise receive_halos leaves out the ghost cells beyond walls.
