@@ -25,5 +25,5 @@ which the foot of a shock passes by chance, so the bound is kept there. Six cell
 patch in each regrid and halo, which was not tried.
 
 **Test.** `LimitedProlongation.IsAccurateForAHalfSineBetweenWalls` and `AmplifiesNoRoundingErrorAtAWall`. Seen to fail
-when linked with the library of 48feb99. `IsAccurateForAHalfSineInPatchesOfFourCells` shows the open part, as an expected
-failure.
+when linked with the library of 48feb99. `IsAccurateForAHalfSineInPatchesOfFourCells` showed the open part, which
+[the wall function](prolongation-ignored-wall.md) has since closed.
