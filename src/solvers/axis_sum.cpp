@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "solvers/krylov.h"
-#include "solvers/line_interpolation.h"
 
 namespace nudge::mesh {
 namespace {
@@ -29,14 +28,16 @@ struct ProfileSummary {
   double max_value = std::numeric_limits<double>::lowest();
 };
 
-/// The change of `profile` across `cell` along `axis`: second-order accurate for smooth values, and 0 next to a jump.
-double estimate_profile_slope(const ConstArray& profile, const Index& cell, int axis) {
+/// The change of `profile` across `cell` along `axis`: second-order accurate for smooth values, and 0 next to a jump
+/// unless `is_linear`.
+double estimate_profile_slope(const ConstArray& profile, const Index& cell, int axis, bool is_linear) {
   const int extent = profile.extents[axis];
   const auto get_value = [&](int index) { return profile[shift_index(cell, axis, index - cell[axis])]; };
   if (extent < 3) return get_value(extent - 1) - get_value(0);
   const int center = std::clamp(cell[axis], 1, extent - 2);
   const double lower = get_value(center) - get_value(center - 1);
   const double upper = get_value(center + 1) - get_value(center);
+  if (is_linear) return (lower + upper) / 2;
   if ((lower > 0) != (upper > 0)) return 0;
   // No value bounds the outer side of an outermost cell, so only a smooth profile is extrapolated.
   if (const int inward = center - cell[axis]; inward != 0) {
@@ -56,16 +57,18 @@ struct ProfileChange {
   double max_magnitude = 0;  ///< Among all children of the cell.
 };
 
-/// From the center of `cell` to `offsets`, and at most `limit` for any child.
-ProfileChange compute_profile_change(const ConstArray& profile, const Index& cell, const Point& offsets, double limit) {
+/// From the center of `cell` to `offsets`, and at most `limit` for any child. Without a `limit` it is linear.
+ProfileChange compute_profile_change(const ConstArray& profile, const Index& cell, const Point& offsets,
+                                     std::optional<double> limit) {
   ProfileChange change;
   for (int axis = 0; axis < 3; ++axis) {
-    const double axis_change = offsets[axis] == 0 ? 0 : offsets[axis] * estimate_profile_slope(profile, cell, axis);
+    const double axis_change =
+        offsets[axis] == 0 ? 0 : offsets[axis] * estimate_profile_slope(profile, cell, axis, !limit);
     change.value += axis_change;
     change.max_magnitude += std::abs(axis_change);
   }
-  if (change.max_magnitude <= limit) return change;
-  return {limit / change.max_magnitude * change.value, limit};
+  if (!limit || change.max_magnitude <= *limit) return change;
+  return {*limit / change.max_magnitude * change.value, *limit};
 }
 
 /// The part of a value that a child may lose in a profile of one sign.
@@ -73,12 +76,12 @@ constexpr double kMaxRelativeChange = 0.75;
 
 class ProfileTiles {
  public:
-  ProfileTiles(const Topology& topology, AxisSet summed_axes, const Index& extents, bool has_slopes)
+  ProfileTiles(const Topology& topology, AxisSet summed_axes, const Index& extents, LevelInterpolation interpolation)
       : topology_(topology),
         summed_axes_(summed_axes),
         split_axes_(get_refined_axes(topology) & ~summed_axes),
         extents_(extents),
-        has_slopes_(has_slopes) {}
+        interpolation_(interpolation) {}
 
   /// Returns the patch's tile.
   const ProfileTile& add_patch(const ProfileSummary& summary, std::span<const double> profiles) {
@@ -154,7 +157,10 @@ class ProfileTiles {
       const double value = value_profile[cell];
       double limit = std::max(0.0, std::min(value - measure * min_value_, measure * max_value_ - value));
       if (has_one_sign) limit = std::min(limit, kMaxRelativeChange * std::abs(value));
-      const ProfileChange change = compute_profile_change(value_profile, cell, offsets, has_slopes_ ? limit : 0);
+      if (interpolation_ == LevelInterpolation::kConstant) limit = 0;
+      const ProfileChange change =
+          compute_profile_change(value_profile, cell, offsets,
+                                 interpolation_ == LevelInterpolation::kLinear ? std::nullopt : std::optional(limit));
       if (weights.empty()) {
         tile.own_and_coarser[index] += value_profile[cell] + change.value;
         return;
@@ -173,7 +179,7 @@ class ProfileTiles {
   AxisSet summed_axes_;
   AxisSet split_axes_;  ///< Along which a tile's children halve it.
   Index extents_;
-  bool has_slopes_;
+  LevelInterpolation interpolation_;
   double min_value_ = ProfileSummary().min_value;
   double max_value_ = ProfileSummary().max_value;
   std::map<PatchLocation, ProfileTile> tiles_;
@@ -182,7 +188,7 @@ class ProfileTiles {
 }  // namespace
 
 AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name, const AxisSum& sum)
-    : CollectiveOperation(program, std::move(operation_name), sum.result, sum.axes), sum_(sum) {
+    : CollectiveOperation(program, std::move(operation_name), sum.result, sum.source, sum.axes), sum_(sum) {
   add_operand(program, "the source", sum.source);
   add_operand(program, "the weight", sum.weight);
   const std::array<Operand, 3> operands{sum.source, sum.weight, sum.result.field};
@@ -205,6 +211,7 @@ AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name,
 }
 
 void AxisSumOperation::compile(Program& program) {
+  interpolation_ = select_interpolation(program);
   sum_task_ = program.add_task_type(name + ".sum", std::bind_front(&AxisSumOperation::sum_patch, this));
   answer_task_ = program.add_task_type(name + ".answer", std::bind_front(&AxisSumOperation::answer_sums, this));
   write_task_ = program.add_task_type(name + ".write", std::bind_front(&AxisSumOperation::write_result, this));
@@ -263,9 +270,7 @@ void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) con
 
 void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task) const {
   const std::vector<GatheredRecord> records = get_tree(stage).receive_records(task);
-  ProfileTiles tiles(
-      stage.program.topology, get_grid().axes, get_grid().get_profile_extents(),
-      select_line_interpolation(stage.program.fields[sum_.result.field.index]) != LineInterpolation::kConstant);
+  ProfileTiles tiles(stage.program.topology, get_grid().axes, get_grid().get_profile_extents(), interpolation_);
   std::vector<const ProfileTile*> patch_tiles;
   for (const GatheredRecord& record : records) {
     ArrayUnpacker arrays(record.bytes);

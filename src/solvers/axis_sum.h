@@ -22,6 +22,7 @@ class AxisSumOperation final : public CollectiveOperation {
 
   AxisSum sum_;
   OperationWeight volume_weight_;
+  LevelInterpolation interpolation_ = LevelInterpolation::kLimited;
   TaskType sum_task_ = 0;
   TaskType answer_task_ = 0;
   TaskType write_task_ = 0;

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
+#include <typeinfo>
 
 namespace nudge::mesh {
 namespace {
@@ -59,9 +60,10 @@ double estimate_wall_rounding_error(const FieldSpec& spec, const WallGhost& ghos
 }  // namespace
 
 CollectiveOperation::CollectiveOperation(Program& program, std::string operation_name, FieldComponent result,
-                                         std::span<const int> axes)
+                                         const Operand& source, std::span<const int> axes)
     : Operation(std::move(operation_name)),
       result_(result),
+      source_(source.values),
       grid_{program.topology.get_cell_box().upper, convert_axes(program.topology, name, axes)} {
   if (program.open_scope.is_in_subcycle) {
     throw Error(fmt::format("'{}' couples all levels, so it cannot be used inside add_subcycle", name));
@@ -91,6 +93,29 @@ void CollectiveOperation::add_operand(const Program& program, std::string_view r
   if (!operand.values) return;
   check_component(program, role, *operand.values, face_axis);
   add_handle(accesses.read_fields, operand.values->field);
+}
+
+bool CollectiveOperation::is_for_related_component(const Program& program, const Operation& other) const {
+  if (typeid(other) != typeid(*this)) return false;
+  const auto& operation = static_cast<const CollectiveOperation&>(other);
+  if (operation.grid_.axes != grid_.axes || operation.result_.field.index != result_.field.index) return false;
+  const auto are_related = [&](FieldComponent first, FieldComponent second) {
+    const FieldSpec& spec = program.fields[first.field.index];
+    return first.field.index == second.field.index && first.component != second.component &&
+           (spec.is_admissible || !spec.limits_components_separately);
+  };
+  // The components may also pass through one temporary field.
+  return are_related(result_, operation.result_) ||
+         (source_ && operation.source_ && are_related(*source_, *operation.source_));
+}
+
+LevelInterpolation CollectiveOperation::select_interpolation(const Program& program) const {
+  const FieldSpec& spec = program.fields[result_.field.index];
+  if (spec.prolongation == Prolongation::kQuadratic && !spec.is_admissible) return LevelInterpolation::kLinear;
+  // A limiter that all components share would need their results, but a later one's source may not exist yet.
+  const bool has_related_component = std::ranges::any_of(
+      program.operations, [&](const auto& other) { return is_for_related_component(program, *other); });
+  return has_related_component ? LevelInterpolation::kConstant : LevelInterpolation::kLimited;
 }
 
 BlockId CollectiveOperation::reserve_work_block(Program& program) {

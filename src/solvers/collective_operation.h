@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "nudge/mesh_solvers.h"
+#include "solvers/level_interpolation.h"
 #include "solvers/tree_discovery.h"
 
 namespace nudge::mesh {
@@ -18,7 +19,8 @@ struct WallCondition {
 class CollectiveOperation : public Operation {
  public:
   /// Appends the discovery of its tree to `program`. `axes` is empty for all axes. Throws Error for invalid arguments.
-  CollectiveOperation(Program& program, std::string operation_name, FieldComponent result, std::span<const int> axes);
+  CollectiveOperation(Program& program, std::string operation_name, FieldComponent result, const Operand& source,
+                      std::span<const int> axes);
 
   [[nodiscard]] bool has_tasks(const PatchStage& stage) const final {
     return !stage.descriptor.operation_state.empty();
@@ -54,6 +56,8 @@ class CollectiveOperation : public Operation {
   /// Checks `operand` and records the access. Its field may lie on the faces normal to `face_axis`.
   void add_operand(const Program& program, std::string_view role, const Operand& operand,
                    std::optional<int> face_axis = std::nullopt);
+  /// For compile, since it depends on the other operations of `program`.
+  [[nodiscard]] LevelInterpolation select_interpolation(const Program& program) const;
   /// Returns a block that is empty when the operation starts.
   BlockId reserve_work_block(Program& program);
   void clear_work_blocks(PatchEditor& patch) const;
@@ -73,12 +77,15 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] MutableArray open_result(const PatchStage& stage, TaskContext& task) const;
 
  private:
+  /// True if `other` may be the same operation on another component, whose linear relations to this one must be kept.
+  [[nodiscard]] bool is_for_related_component(const Program& program, const Operation& other) const;
   void check_component(const Program& program, std::string_view role, FieldComponent values,
                        std::optional<int> face_axis) const;
   /// The argument of the wall function beyond cell (p, q) of a side, without its mirror_value.
   [[nodiscard]] WallGhost create_wall_ghost(const PatchGeometry& geometry, int axis, bool is_upper, int p, int q) const;
 
   FieldComponent result_;
+  std::optional<FieldComponent> source_;
   PatchGrid grid_;
   const TreeDiscovery* discovery_;
   std::vector<BlockId> work_blocks_;

@@ -122,7 +122,8 @@ std::vector<double> compute_row_sums(const PatchStage& stage, const Conductances
 }
 
 EllipticOperation::EllipticOperation(Program& program, std::string operation_name, const EllipticProblem& problem)
-    : CollectiveOperation(program, std::move(operation_name), problem.solution, problem.axes), problem_(problem) {
+    : CollectiveOperation(program, std::move(operation_name), problem.solution, problem.source, problem.axes),
+      problem_(problem) {
   if (problem.b.size() != 1 && problem.b.size() != get_grid().axes.count()) {
     throw Error(fmt::format("b of '{}' has {} operands, but must have 1, or one for each of its {} axes", name,
                             problem.b.size(), get_grid().axes.count()));

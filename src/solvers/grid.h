@@ -117,7 +117,7 @@ struct PatchGrid {
 
   Index extents{};
   AxisSet axes;                     ///< Along which cells are coupled.
-  bool interpolates_traces = true;  ///< Otherwise the faces between levels are of first order. See PatchInterface.
+  bool interpolates_traces = true;  ///< False for LevelInterpolation::kConstant. See PatchInterface.
 };
 
 /// 1 along the axes that are coarsened from `fine` to `coarse` extents, else 0. A coarse cell has two children along

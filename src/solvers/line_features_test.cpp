@@ -1,6 +1,5 @@
 // The options of a field hold in line solves and in sums along axes: volume_weight, wall and is_admissible.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -235,12 +234,8 @@ TEST(LineBounds, ComponentsThatAreSolvedSeparatelyStayAdmissible) {
   for (const bool is_average : {false, true}) EXPECT_LT(compute_fractions_separately(is_average, true), 1e-11);
 }
 
-// Expected failure: see journal/bugs/solvers/line-field-options.md.
 TEST(LineBounds, ComponentsKeepTheirSumWithoutAnAdmissibilityTest) {
-  for (const bool is_average : {false, true}) {
-    const double error = compute_fractions_separately(is_average, false);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 1e-11), "error");
-  }
+  for (const bool is_average : {false, true}) EXPECT_LT(compute_fractions_separately(is_average, false), 1e-11);
 }
 
 TEST(StiffLines, EllipticLinesAreSolvedAfterTheirDiagonalHasRoundedAwayTheMass) {

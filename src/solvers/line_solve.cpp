@@ -8,7 +8,7 @@ template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::compile(Program& program) {
   check_range(this->name, "the cell count of a patch along the axis", this->get_grid().extents[get_axis()], 2,
               std::numeric_limits<int>::max());
-  scheme_ = {select_line_interpolation(program.fields[this->accesses.written_fields.front().index]), kMinPivot};
+  scheme_ = {this->select_interpolation(program), kMinPivot};
   equations_block_ = this->reserve_work_block(program);
   eliminate_task_ =
       program.add_task_type(this->name + ".eliminate", std::bind_front(&LineSolve::eliminate_cells, this));

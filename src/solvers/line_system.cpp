@@ -82,7 +82,7 @@ class LineSystem {
     for (const GatheredLink& entry : links_) connect_ends(entry, coupling, outer_coefficients, graph);
     std::ranges::stable_sort(elimination_.patch_starts, std::greater{}, [&](int start) { return cells[start].level; });
     if (!has_row_sums_) select_methods(graph);
-    if (!branch_faces_.empty() && scheme.interpolation != LineInterpolation::kLinear) collect_bounds();
+    if (!branch_faces_.empty() && scheme.interpolation == LevelInterpolation::kLimited) collect_bounds();
     elimination_.eliminate_cells();
     elimination_.for_each_cell([&](int cell) { check_pivot(cells[cell]); });
   }
@@ -330,11 +330,9 @@ class LineSystem {
 
   [[nodiscard]] std::vector<double> compute_interpolation_terms(std::span<const double> values, int pass) const {
     std::vector<double> terms(branch_faces_.size());
-    if (scheme_.interpolation == LineInterpolation::kConstant) return terms;
-    const SlopeLimiter limiter = scheme_.interpolation == LineInterpolation::kMonotone && pass < kFirstBoundedPass
-                                     ? SlopeLimiter::kMonotonizedCentral
-                                     : SlopeLimiter::kNone;
-    std::vector<double> limited_terms(bounds_ ? terms.size() : 0);
+    const SlopeLimiter limiter = pass < kFirstBoundedPass ? SlopeLimiter::kMonotonizedCentral : SlopeLimiter::kNone;
+    const bool is_limited = bounds_ || scheme_.interpolation == LevelInterpolation::kConstant;
+    std::vector<double> limited_terms(is_limited ? terms.size() : 0);
     std::span<double> remaining = terms, remaining_limited = limited_terms;
     for (const GatheredLink& entry : links_) {
       if (!entry.link.is_finer()) continue;

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "solvers/interfaces.h"
-#include "solvers/line_interpolation.h"
+#include "solvers/level_interpolation.h"
 #include "solvers/line_records.h"
 
 namespace nudge::mesh {
@@ -16,7 +16,7 @@ enum class OuterCoupling : std::uint8_t {
 };
 
 struct LineScheme {
-  LineInterpolation interpolation = LineInterpolation::kLinear;
+  LevelInterpolation interpolation = LevelInterpolation::kLinear;
   double min_relative_pivot = kMinRelativePivot;  ///< As in LineEquations.
 };
 

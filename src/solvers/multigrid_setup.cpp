@@ -1,5 +1,4 @@
 // The tasks of MultigridSolve that survey the problem, solve it directly if possible, and build the hierarchy.
-#include "solvers/line_interpolation.h"
 #include "solvers/multigrid_solve.h"
 #include "solvers/trap_mask.h"
 
@@ -62,24 +61,19 @@ LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
   return {task, equations_block_, get_grid().extents, modes_.value().get_line_axis()};
 }
 
-bool MultigridSolve::must_omit_interpolation(const PatchStage& stage, const SolutionBounds& bounds) const {
-  const FieldSpec& spec = stage.program.fields[get_problem().solution.field.index];
-  return get_status(stage).omits_interpolation ||
-         (bounds.has_finite_bound() && select_line_interpolation(spec) == LineInterpolation::kConstant);
-}
-
 std::vector<double> MultigridSolve::solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
                                                     const ProblemProperties& properties,
                                                     const SolutionBounds& bounds) const {
   std::vector<double> ends;
   if (properties.has_plane(PlaneKind::kSingular) ||
-      (properties.has_level_faces && must_omit_interpolation(stage, bounds)) ||
       std::ranges::any_of(records, &ConstBytes::empty, &GatheredRecord::bytes)) {
     return ends;
   }
   const PatchGrid lines{get_grid().extents, 1U << modes_.value().get_line_axis()};
+  const LineScheme scheme{get_stage_grid(stage).interpolates_traces ? LevelInterpolation::kLinear
+                                                                    : LevelInterpolation::kConstant};
   try_direct_solve(
-      [&] { ends = solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, records); });
+      [&] { ends = solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, records, scheme); });
   if (!properties.has_level_faces || !bounds.has_finite_bound()) return ends;
   // Amplitudes cannot be limited. If the solution exceeds its bounds, its extremum lies next to a face between levels.
   const Index extents = lines.get_profile_extents();
@@ -115,7 +109,10 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
     gathered.bytes = arrays.get_unread_bytes();
   }
   const ProblemProperties properties(name, sums, strengths);
-  if (properties.has_plane(PlaneKind::kSingular)) bounds = {-SolutionBounds::kInfinity, SolutionBounds::kInfinity};
+  if (properties.has_plane(PlaneKind::kSingular) ||
+      (properties.has_level_faces && interpolation_ == LevelInterpolation::kLinear)) {
+    bounds = {-SolutionBounds::kInfinity, SolutionBounds::kInfinity};
+  }
   ArrayPacker reply;
   reply.append_value(bounds);
   const std::vector<double> ends = solve_mode_ends(stage, records, properties, bounds);
@@ -131,7 +128,8 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
       .can_start_again =
           extents.back() != grid.extents && records.size() * grid.count_cells() <= kMaxEarlyGatheredCellCount,
       .is_stiff = properties.is_stiff,
-      .has_limiter = properties.has_level_faces && bounds.has_finite_bound() && !must_omit_interpolation(stage, bounds),
+      .has_limiter =
+          properties.has_level_faces && bounds.has_finite_bound() && get_stage_grid(stage).interpolates_traces,
       .is_nearly_singular = properties.has_plane(PlaneKind::kNearlySingular)};
   store_control(task, control_block_, {std::sqrt(source_square.square), options}, properties.mean_weights, {});
   reply.append_array(extents);
@@ -152,7 +150,6 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   const auto plane_kinds = is_solved ? std::span<const PlaneKind>() : reply.read_array<PlaneKind>();
   const auto source_means = is_solved ? std::span<const double>() : reply.read_array();
   status.is_regular = plane_kinds.empty();
-  status.omits_interpolation = must_omit_interpolation(stage, bounds);
   status.store_with_action(task, status_block_, is_solved ? KrylovAction::kFinish : KrylovAction::kTestGuess);
   ArrayPacker properties;
   properties.append_value(bounds);
@@ -199,7 +196,8 @@ void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task)
   });
   ArrayPacker hierarchy;
   ArrayPacker record;
-  pack_hierarchy(stage, open_levels(task, read_properties(stage, task).level_extents), messages, hierarchy, record);
+  pack_hierarchy(stage, open_levels(task, read_properties(stage, task).level_extents),
+                 get_stage_grid(stage).interpolates_traces, messages, hierarchy, record);
   resize_values(task, history_block_, 0);
   resize_values(task, coarse_conductances_block_, 0);
   store_bytes(task, blocks_.hierarchy, hierarchy.get_bytes());

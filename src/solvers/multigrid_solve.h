@@ -64,7 +64,8 @@ class MultigridSolve final : public EllipticOperation {
 
   [[nodiscard]] static CycleStatus get_status(const PatchStage& stage);
   [[nodiscard]] PatchGrid get_stage_grid(const PatchStage& stage) const {
-    return {get_grid().extents, get_grid().axes, !get_status(stage).omits_interpolation};
+    return {get_grid().extents, get_grid().axes,
+            interpolation_ != LevelInterpolation::kConstant && !get_status(stage).omits_interpolation};
   }
   std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const override;
 
@@ -91,9 +92,6 @@ class MultigridSolve final : public EllipticOperation {
 
   [[nodiscard]] std::vector<Conductances> open_levels(TaskContext& task, std::span<const Index> extents) const;
   [[nodiscard]] LineEquations open_mode_equations(TaskContext& task) const;
-  /// True if the faces between levels must be of first order, so that the solution is a convex combination of the
-  /// inputs.
-  [[nodiscard]] bool must_omit_interpolation(const PatchStage& stage, const SolutionBounds& bounds) const;
   /// Returns the ends of the Fourier modes' lines, or nothing if the problem needs multigrid.
   [[nodiscard]] std::vector<double> solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
                                                     const ProblemProperties& properties,
@@ -107,6 +105,7 @@ class MultigridSolve final : public EllipticOperation {
                         std::span<const double> test_products = {}) const;
 
   std::optional<FourierModes> modes_;
+  LevelInterpolation interpolation_ = LevelInterpolation::kLimited;
   CycleBlocks blocks_;
   BlockId equations_block_ = 0;   ///< The LineEquations of the modes, or the right-hand side of the iteration.
   BlockId solution_block_ = 0;    ///< The result field keeps its values until the end, since an operand may read them.

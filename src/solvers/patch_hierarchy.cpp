@@ -48,6 +48,29 @@ std::vector<double> connect_sides(const PatchStage& stage, const Conductances& l
   return conductances;
 }
 
+/// Without interpolation, two fine cells beside one coarse cell exchange a spurious flux through it, since their faces
+/// lie in series. This subtracts that conductance from the face between them, which restores the second order. No
+/// conductance becomes negative, so the maximum principle holds. `level` must be connected.
+void reduce_sibling_conductances(const PatchStage& stage, const Conductances& level) {
+  const AxisSet axes = level.grid.axes & get_refined_axes(stage.program.topology);
+  for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface&) {
+    if (!link.is_coarser()) return;
+    const int normal = link.get_face_axis();
+    const bool is_upper = link.direction[normal] > 0;
+    const auto side = level.faces[normal].get_layer(normal, is_upper);
+    for (int slot = 0; slot < 2; ++slot) {
+      const int axis = get_tangential_axes(normal)[slot];
+      if (!axes[axis] || level.grid.extents[axis] % 2 != 0) continue;
+      const auto faces = level.faces[axis].get_layer(normal, is_upper);
+      side.for_each_element([&](int p, int q, int) {
+        if ((slot == 0 ? p : q) % 2 == 0) return;
+        const double sibling_side = slot == 0 ? side(p - 1, q) : side(p, q - 1);
+        faces(p, q) = std::max(0.0, faces(p, q) - combine_in_series(side(p, q), sibling_side));
+      });
+    }
+  });
+}
+
 std::vector<double> compute_interface_weights(const PatchStage& stage, const Conductances& level,
                                               std::vector<double> conductances) {
   auto weight = conductances.begin();
@@ -113,13 +136,14 @@ void pack_side_conductances(const PatchStage& stage, const Link& link, std::span
   }
 }
 
-void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> levels, std::span<ArrayUnpacker> messages,
-                    ArrayPacker& hierarchy, ArrayPacker& record) {
+void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> levels, bool interpolates_traces,
+                    std::span<ArrayUnpacker> messages, ArrayPacker& hierarchy, ArrayPacker& record) {
   std::vector<Index> extents;
   for (const Conductances& level : levels) extents.push_back(level.grid.extents);
   hierarchy.append_array(extents);
   for (std::size_t index = 0; index < levels.size(); ++index) {
     const std::vector<double> conductances = connect_sides(stage, levels[index], messages);
+    if (!interpolates_traces) reduce_sibling_conductances(stage, levels[index]);
     const std::vector<double> weights = compute_interface_weights(stage, levels[index], conductances);
     Stencil::pack_stencil(levels[index], hierarchy);
     hierarchy.append_array(weights);

@@ -30,8 +30,8 @@ void pack_side_conductances(const PatchStage& stage, const Link& link, std::span
                             ArrayPacker& message);
 /// Connects the sides of `levels` to the neighbors' `messages`, one per interface. Packs what PatchHierarchy reads, and
 /// the record that GatheredLevel reads.
-void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> levels, std::span<ArrayUnpacker> messages,
-                    ArrayPacker& hierarchy, ArrayPacker& record);
+void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> levels, bool interpolates_traces,
+                    std::span<ArrayUnpacker> messages, ArrayPacker& hierarchy, ArrayPacker& record);
 
 struct HierarchyLevel {
   PatchGrid grid;

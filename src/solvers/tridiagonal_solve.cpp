@@ -15,7 +15,8 @@ double compute_row_sum(double lower, double diagonal, double upper) {
 }  // namespace
 
 TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name, const TridiagonalProblem& problem)
-    : LineSolve(program, std::move(operation_name), problem.solution, {&problem.axis, 1}), problem_(problem) {
+    : LineSolve(program, std::move(operation_name), problem.solution, problem.source, {&problem.axis, 1}),
+      problem_(problem) {
   add_operand(program, "lower", problem.lower);
   add_operand(program, "diagonal", problem.diagonal);
   add_operand(program, "upper", problem.upper);

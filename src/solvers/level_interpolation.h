@@ -1,0 +1,15 @@
+// How a solve or a sum divides a coarse cell's value among the finer cells beside it. See journal/solved-components.md.
+#pragma once
+
+#include <cstdint>
+
+namespace nudge::mesh {
+
+/// Equations without a maximum principle have no range to keep, and always use kLinear.
+enum class LevelInterpolation : std::uint8_t {
+  kLinear,    ///< Second order and linear in the source, but can leave the range of the inputs.
+  kLimited,   ///< Second order and within that range, but not linear.
+  kConstant,  ///< Linear and within that range. Second order only along axes that conduct: see patch_hierarchy.cpp.
+};
+
+}  // namespace nudge::mesh
