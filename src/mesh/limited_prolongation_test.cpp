@@ -1,5 +1,6 @@
 // The bounds and the accuracy of Prolongation::kLimited with volume weights, small patches, walls and twist-shifts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -11,9 +12,11 @@ namespace {
 
 /// Returns the values and the errors of `profile` after max_level refinements of the patches that start below `max_y`.
 std::array<std::vector<double>, 2> refine_profile(const MeshOptions& mesh, const ScalarProfile& profile,
-                                                  const FieldOptions& options = {}, double max_y = 1) {
+                                                  const FieldOptions& options = {}, double max_y = 1,
+                                                  const BoundaryKernel& boundary_kernel = {}) {
   Simulation<2> simulation(mesh);
   const Field field = simulation.add_field("density", options), exact = simulation.add_field("exact");
+  if (boundary_kernel) simulation.set_boundary_kernel(field, 1, {}, boundary_kernel);
   simulation.set_initializer(create_profile_kernel(field, profile));
   simulation.set_refinement_criterion(create_half_space_criterion(1, max_y));
   simulation.add_kernel("evaluate", create_profile_kernel(exact, profile)).writes(exact);
@@ -89,6 +92,18 @@ TEST(LimitedProlongation, IsAccurateForAHalfSineBetweenWalls) {
 TEST(LimitedProlongation, IsAccurateForAHalfSineInPatchesOfFourCells) {
   const auto get_sine = [](const Point& point) { return std::sin(std::numbers::pi * point[1]); };
   EXPECT_LT(std::ranges::max(refine_profile(create_wall_mesh(4), get_sine, {.wall = reflect_odd})[1]), 0.007);
+}
+
+// Expected failure: see journal/bugs/mesh/prolongation-ignored-wall.md.
+TEST(LimitedProlongation, UsesTheGhostValueOfABoundaryKernel) {
+  const auto get_sine = [](const Point& point) { return std::sin(std::numbers::pi * point[1]); };
+  const auto reflect_values = [](WallRegion& wall) {
+    wall.get_ghost_box().for_each_index(
+        [&](const Index& ghost) { wall.write_ghosts()(ghost) = -wall.read({})(wall.get_mirror_index(ghost)); });
+  };
+  const double max_error =
+      std::ranges::max(refine_profile(create_wall_mesh(4), get_sine, {.halo_width = 1}, 1, reflect_values)[1]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_error, 0.007), "max_error");
 }
 
 TEST(LimitedProlongation, AmplifiesNoRoundingErrorAtAWall) {

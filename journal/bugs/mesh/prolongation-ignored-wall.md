@@ -19,6 +19,7 @@ The receiver of a halo calls the wall function, with the coarse cell's coordinat
 
 **Limit.** A boundary kernel needs other fields and a whole face, which the receiver of a coarse halo lacks. Along an axis with one,
 the wall function is not used either, since the kernel may replace its values, and the extrapolation remains.
+`UsesTheGhostValueOfABoundaryKernel` shows that as an expected failure.
 
 **Tests.** `WallFunction.GivesTheCellAtAWallItsSlope` covers regrids and ghost cells for patches of 2, 4 and 8 cells: below 0.025, where the
 former library has 0.098. `IsAccurateForAHalfSineInPatchesOfFourCells` now states its wall condition, and passes.
