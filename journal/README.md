@@ -17,6 +17,7 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [visits](visits.md): one path for short and long tasks.
 - [shards](shards.md): the design that visits replaced.
 - [many-workers](many-workers.md): nodes with many workers on a slow network.
+- [two-plane-engine](two-plane-engine.md): a design, mostly not built, that takes per-patch work off the node lock.
 - [solver-rounds](solver-rounds.md): hundreds of short rounds in one step.
 - [bounded-memory](bounded-memory.md): spilling and checkpoints for retained messages.
 - [api-rules](api-rules.md): one set of checks for `reference`, `simulate` and `run`.
