@@ -76,6 +76,26 @@ TEST(Solvers, TestsOfTheTrueResidualMatchTheReferenceUnderFaults) {
   expect_reference_under_faults(mesh.simulation);
 }
 
+TEST(Solvers, BatchesOfComponentsMatchTheReferenceUnderFaults) {
+  Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 8, .max_level = 2});
+  const Field state = simulation.add_field("state", {.component_count = 2});
+  const Field temporary = simulation.add_field("temporary", {.component_count = 2, .lifetime = Lifetime::kStep});
+  simulation.set_initializer([=](Region& region) {
+    region.for_each_cell([&, values = region.write(state)](const Index& cell) {
+      values(cell, 0) = get_noise({region.get_geometry().get_cell_center(cell)[0], 0, 0});
+      values(cell, 1) = values(cell, 0) > 0.5 ? 1 : 0;
+    });
+  });
+  simulation.set_refinement_criterion(create_random_criterion(1));
+  for (const int index : {0, 1}) simulation.add_axis_sum("sum", {{temporary, index}, {state, index}, {1}});
+  for (const int index : {0, 1}) {
+    simulation.add_elliptic_solve("conduct",
+                                  {.solution = {state, index}, .source = {temporary, index}, .a = 1.0, .axes = {1}});
+  }
+  EXPECT_GT(run_simulation(simulation, 3, true).back().patches.size(), 9);
+  expect_reference_under_faults(simulation);
+}
+
 TEST(Solvers, NeedTwoTasksPerPatchAndOneMoreForALineOfAnyLength) {
   for (const int patch_count : {4, 1024}) {
     TestMesh mesh(2, {.root_patches = {patch_count, 1}, .patch_cells = 2});

@@ -7,7 +7,6 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
-#include <typeinfo>
 
 namespace nudge::mesh {
 namespace {
@@ -93,34 +92,14 @@ void CollectiveOperation::add_operand(const Program& program, std::string_view r
   if (!operand.values) return;
   check_component(program, role, *operand.values, face_axis);
   add_handle(accesses.read_fields, operand.values->field);
-}
-
-bool CollectiveOperation::is_for_related_component(const Program& program, const Operation& other) const {
-  if (typeid(other) != typeid(*this)) return false;
-  const auto& operation = static_cast<const CollectiveOperation&>(other);
-  if (operation.grid_.axes != grid_.axes || operation.result_.field.index != result_.field.index) return false;
-  const auto are_related = [&](FieldComponent first, FieldComponent second) {
-    const FieldSpec& spec = program.fields[first.field.index];
-    return first.field.index == second.field.index && first.component != second.component &&
-           (spec.is_admissible || !spec.limits_components_separately);
-  };
-  // The components may also pass through one temporary field.
-  return are_related(result_, operation.result_) ||
-         (source_ && operation.source_ && are_related(*source_, *operation.source_));
-}
-
-LevelInterpolation CollectiveOperation::select_interpolation(const Program& program) const {
-  const FieldSpec& spec = program.fields[result_.field.index];
-  if (spec.prolongation == Prolongation::kQuadratic && !spec.is_admissible) return LevelInterpolation::kLinear;
-  // A limiter that all components share would need their results, but a later one's source may not exist yet.
-  const bool has_related_component = std::ranges::any_of(
-      program.operations, [&](const auto& other) { return is_for_related_component(program, *other); });
-  return has_related_component ? LevelInterpolation::kConstant : LevelInterpolation::kLimited;
+  operands_.push_back(*operand.values);
 }
 
 BlockId CollectiveOperation::reserve_work_block(Program& program) {
   return work_blocks_.emplace_back(program.reserve_block(fmt::format("solver workspace {}", work_blocks_.size())));
 }
+
+BlockId CollectiveOperation::borrow_search_block() { return work_blocks_.emplace_back(discovery_->get_search_block()); }
 
 void CollectiveOperation::clear_work_blocks(PatchEditor& patch) const {
   for (const BlockId block : work_blocks_) patch.resize_block(block, 0, Lifetime::kStep);
@@ -138,7 +117,7 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
     state.front() = std::bit_cast<std::uint64_t>(Progress{get_progress(stage).stage_index + 1, *parameter});
     return index;
   }
-  clear_work_blocks(patch);
+  if (ends_batch()) clear_work_blocks(patch);
   state.clear();
   return index + 1;
 }

@@ -47,6 +47,9 @@ class CollectiveOperation : public Operation {
     std::uint32_t parameter = 0;  ///< From the previous stage's plan_next_stage.
   };
   static constexpr int kMaxStageCount = 1 << kMaxLevel;
+  /// Consecutive operations of one type on related components, none of which reads the result of an earlier one. Each
+  /// stores its inputs in a work block, and the last makes one round trip for all.
+  using Batch = std::vector<const CollectiveOperation*>;
 
   /// Returns the parameter of a further stage, or nothing to end the operation.
   virtual std::optional<std::uint32_t> plan_next_stage(PatchStage& /*stage*/, PatchEditor& /*patch*/) const {
@@ -56,11 +59,25 @@ class CollectiveOperation : public Operation {
   /// Checks `operand` and records the access. Its field may lie on the faces normal to `face_axis`.
   void add_operand(const Program& program, std::string_view role, const Operand& operand,
                    std::optional<int> face_axis = std::nullopt);
-  /// For compile, since it depends on the other operations of `program`.
-  [[nodiscard]] LevelInterpolation select_interpolation(const Program& program) const;
+  /// For compile, since it depends on the other operations of `program`. If it returns kShared, it has joined a batch.
+  [[nodiscard]] LevelInterpolation select_interpolation(const Program& program, bool supports_batches);
   /// Returns a block that is empty when the operation starts.
   BlockId reserve_work_block(Program& program);
+  /// Like reserve_work_block, but adds no block, which would change the ids of the stored gather trees.
+  BlockId borrow_search_block();
   void clear_work_blocks(PatchEditor& patch) const;
+
+  /// An operation that has joined no batch is the only member of its own.
+  [[nodiscard]] std::size_t get_batch_size() const { return batch_.size(); }
+  template <typename Member>
+  [[nodiscard]] const Member& get_member(std::size_t member_index) const {
+    return static_cast<const Member&>(*batch_[member_index]);
+  }
+  [[nodiscard]] bool ends_batch() const { return batch_.back() == this; }
+  [[nodiscard]] std::size_t get_member_index() const { return find_handle(batch_, this); }
+  /// For the task of a member that does not end its batch, which must write the result block. A later member may read
+  /// other components of a field that this one is the first to write.
+  void defer_result(const PatchStage& stage, TaskContext& task) const { std::ignore = open_result(stage, task); }
 
   [[nodiscard]] static Progress get_progress(const PatchStage& stage);
   /// `exchange_index` is below 256. `stage_offset` is 1 for messages that the next stage receives.
@@ -77,8 +94,11 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] MutableArray open_result(const PatchStage& stage, TaskContext& task) const;
 
  private:
+  /// All collective operations, in runs of consecutive ones that could form a batch.
+  [[nodiscard]] static std::vector<Batch> list_batches(const Program& program);
   /// True if `other` may be the same operation on another component, whose linear relations to this one must be kept.
-  [[nodiscard]] bool is_for_related_component(const Program& program, const Operation& other) const;
+  [[nodiscard]] bool is_related_to(const Program& program, const CollectiveOperation& other) const;
+  [[nodiscard]] bool can_join_batch(const Program& program, const Batch& batch) const;
   void check_component(const Program& program, std::string_view role, FieldComponent values,
                        std::optional<int> face_axis) const;
   /// The argument of the wall function beyond cell (p, q) of a side, without its mirror_value.
@@ -86,6 +106,8 @@ class CollectiveOperation : public Operation {
 
   FieldComponent result_;
   std::optional<FieldComponent> source_;
+  std::vector<FieldComponent> operands_;
+  Batch batch_{this};
   PatchGrid grid_;
   const TreeDiscovery* discovery_;
   std::vector<BlockId> work_blocks_;

@@ -83,8 +83,7 @@ std::vector<GatheredRecord> GatherTree::receive_records(const TaskContext& task)
 }
 
 void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
-                              std::span<const double> values) const {
-  const std::size_t part_size = values.size() / records.size();
+                              std::span<const std::vector<double>> arrays) const {
   ArrayPacker reply;
   ArrayPacker message;
   // The root's own reply, and then each child's subtree.
@@ -94,7 +93,10 @@ void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord>
     for (std::size_t end = index + 1; index < end; ++index) {
       reply.clear();
       reply.append_bytes(common.get_bytes());
-      reply.append_array(take_prefix(values, part_size));
+      for (const std::span<const double> values : arrays) {
+        const std::size_t part_size = values.size() / records.size();
+        reply.append_array(values.subspan(index * part_size, part_size));
+      }
       pack_record({records[index].patch, records[index].child_count, reply.get_bytes()}, message);
       if (index > 0) end += records[index].child_count;
     }

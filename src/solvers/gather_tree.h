@@ -43,9 +43,9 @@ class GatherTree {
   void declare_answer(StageBuilder& builder) const;
   /// Returns the records of all patches, in an order that depends only on the mesh.
   [[nodiscard]] std::vector<GatheredRecord> receive_records(const TaskContext& task) const;
-  /// A reply has the arrays of `common`, and then its record's equal part of `values`.
+  /// A reply has the arrays of `common`, and then its record's equal part of each of `arrays`.
   void send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
-                    std::span<const double> values) const;
+                    std::span<const std::vector<double>> arrays) const;
 
   /// For the task that calls receive_reply.
   void declare_reply(StageBuilder& builder) const;

@@ -5,11 +5,12 @@
 
 namespace nudge::mesh {
 
-/// Equations without a maximum principle have no range to keep, and always use kLinear.
+/// Equations without a maximum principle have no range to keep, and are not limited.
 enum class LevelInterpolation : std::uint8_t {
   kLinear,    ///< Second order and linear in the source, but can leave the range of the inputs.
   kLimited,   ///< Second order and within that range, but not linear.
-  kConstant,  ///< Linear and within that range. Second order only along axes that conduct: see patch_hierarchy.cpp.
+  kShared,    ///< kLinear with one factor per slope for all components of a batch, which keeps each in its range.
+  kConstant,  ///< Linear and within the range. Second order only along axes that conduct: see patch_hierarchy.cpp.
 };
 
 }  // namespace nudge::mesh

@@ -72,4 +72,20 @@ struct LineElimination {
   std::vector<ReducedCell> cells;
 };
 
+/// A face between levels. Its fine cell is coupled to the coarse cell's value plus an interpolation term.
+struct BranchFace {
+  int coarse_cell = 0;
+  int fine_cell = 0;
+  double coarse_conductance = 0;
+  double fine_conductance = 0;
+  int side = 0;  ///< Of the coarse cell: 0 is lower, 1 is upper.
+};
+
+/// The term conductance * (u(cell) - u(other_cell)) in the equation of `cell`. Both cells have the same level.
+struct CellCoupling {
+  int cell = 0;
+  int other_cell = 0;
+  double conductance = 0;
+};
+
 }  // namespace nudge::mesh

@@ -1,5 +1,6 @@
 #include "solvers/line_solve.h"
 
+#include "solvers/line_batch.h"
 #include "solvers/line_rotation.h"
 
 namespace nudge::mesh {
@@ -8,7 +9,7 @@ template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::compile(Program& program) {
   check_range(this->name, "the cell count of a patch along the axis", this->get_grid().extents[get_axis()], 2,
               std::numeric_limits<int>::max());
-  scheme_ = {this->select_interpolation(program), kMinPivot};
+  scheme_ = {this->select_interpolation(program, true), kMinPivot};
   equations_block_ = this->reserve_work_block(program);
   eliminate_task_ =
       program.add_task_type(this->name + ".eliminate", std::bind_front(&LineSolve::eliminate_cells, this));
@@ -22,6 +23,10 @@ void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuil
   const int tree_count = this->count_trees(stage);
   this->declare_operands(stage, builder.add_task(eliminate_task_).writes(equations_block_));
   declare_contributions(stage, builder);
+  if (!this->ends_batch()) {
+    builder.writes(this->get_result_block());
+    return;
+  }
   for (int index = 0; index < tree_count; ++index) this->get_tree(stage, index, index).declare_record(builder);
   for (int index = 0; index < tree_count; ++index) {
     const GatherTree tree = this->get_tree(stage, index, index);
@@ -50,22 +55,31 @@ std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchSta
 }
 
 template <typename Base, OuterCoupling Coupling>
-void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskContext& task) const {
-  LineEquations equations(task, equations_block_, this->get_grid().extents, get_axis());
+LineEquations LineSolve<Base, Coupling>::open_equations(TaskContext& task, std::size_t member_index) const {
+  LineEquations equations(write_values(task, equations_block_).subspan(member_index * count_equation_values()),
+                          this->get_grid().extents, get_axis());
   equations.min_relative_pivot = kMinPivot;
-  load_equations(stage, task, equations);
+  return equations;
+}
+
+template <typename Base, OuterCoupling Coupling>
+void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskContext& task) const {
+  resize_values(task, equations_block_, this->get_batch_size() * count_equation_values());
+  load_equations(stage, task, open_equations(task, this->get_member_index()));
   contribute_cycle_count(stage, task, 0);
+  if (!this->ends_batch()) return this->defer_result(stage, task);
   ArrayPacker factors;
   bool has_factors = false;
   for (int index = 0; index < this->count_trees(stage); ++index) {
-    const LineEquations slice = equations.select_box(get_slice(stage, index));
-    const std::vector<RotatedLine> lines = kCanRotate ? rotate_lines(slice, factors) : std::vector<RotatedLine>();
-    has_factors |= !lines.empty();
     ArrayPacker record;
-    slice.reduce_to_ends(this->name, stage, record);
-    if (kCanRotate) {
+    for (std::size_t member = 0; member < this->get_batch_size(); ++member) {
+      const LineEquations slice = open_equations(task, member).select_box(get_slice(stage, index));
+      const std::vector<RotatedLine> lines = kCanRotate ? rotate_lines(slice, factors) : std::vector<RotatedLine>();
+      has_factors |= !lines.empty();
+      slice.reduce_to_ends(get_member_solve(member).name, stage, record);
+      if (!kCanRotate) continue;
       record.append_array(lines);
-      record.append_array(evaluate_side_weights(stage, get_slice(stage, index)));
+      record.append_array(get_member_solve(member).evaluate_side_weights(stage, get_slice(stage, index)));
     }
     this->get_tree(stage, index, index).send_record(task, record);
   }
@@ -83,26 +97,34 @@ void LineSolve<Base, Coupling>::solve_ends(const PatchStage& stage, TaskContext&
   const Box slice = get_slice(stage, index);
   const PatchGrid grid{{slice.get_extent(0), slice.get_extent(1), slice.get_extent(2)}, this->get_grid().axes};
   const std::vector<GatheredRecord> records = tree.receive_records(task);
+  std::vector<std::string_view> names;
+  for (std::size_t member = 0; member < this->get_batch_size(); ++member)
+    names.push_back(get_member_solve(member).name);
   tree.send_replies(task, records, {},
-                    solve_line_system(this->name, stage.program.topology, grid, Coupling, records, scheme_));
+                    solve_line_batch(names, stage.program.topology, grid, Coupling, records, scheme_));
 }
 
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskContext& task) const {
-  const Index& extents = this->get_grid().extents;
-  const std::span<double> storage = write_values(task, equations_block_);
-  const LineEquations equations(storage, extents, get_axis());
-  ArrayUnpacker factors(std::as_bytes(storage.subspan(LineEquations::count_values(extents, get_axis()))));
-  const MutableArray solution = this->open_result(stage, task);
+  const std::size_t batch_size = this->get_batch_size();
+  ArrayUnpacker factors(
+      std::as_bytes(write_values(task, equations_block_).subspan(batch_size * count_equation_values())));
   for (int index = 0; index < this->count_trees(stage); ++index) {
     const Box box = get_slice(stage, index);
-    const LineEquations slice = equations.select_box(box);
-    const std::span<const double> reply = this->get_tree(stage, index, index).receive_reply(task).read_array();
-    slice.substitute_ends(reply.first(2 * slice.get_grid().count_layer_cells(get_axis())), solution.select_box(box));
-    if (factors.is_at_end()) continue;
-    substitute_rotated_lines(this->name, get_axis(), factors, reply, solution.select_box(box));
+    ArrayUnpacker replies = this->get_tree(stage, index, index).receive_reply(task);
+    for (std::size_t member = 0; member < batch_size; ++member) {
+      const LineSolve& solve = get_member_solve(member);
+      const LineEquations slice = open_equations(task, member).select_box(box);
+      const MutableArray solution = solve.open_result(stage, task).select_box(box);
+      const std::span<const double> reply = replies.read_array();
+      slice.substitute_ends(reply.first(2 * slice.get_grid().count_layer_cells(get_axis())), solution);
+      if (!factors.is_at_end()) substitute_rotated_lines(solve.name, get_axis(), factors, reply, solution);
+    }
   }
-  this->check_wall_conditions(stage, solution);
+  for (std::size_t member = 0; member < batch_size; ++member) {
+    const LineSolve& solve = get_member_solve(member);
+    solve.check_wall_conditions(stage, solve.open_result(stage, task));
+  }
 }
 
 template class LineSolve<CollectiveOperation, OuterCoupling::kToGhost>;

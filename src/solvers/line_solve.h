@@ -36,12 +36,19 @@ class LineSolve : public Base {
 
   std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
+  [[nodiscard]] const LineSolve& get_member_solve(std::size_t member_index) const {
+    return this->template get_member<LineSolve>(member_index);
+  }
+  [[nodiscard]] std::size_t count_equation_values() const {
+    return LineEquations::count_values(this->get_grid().extents, get_axis());
+  }
+  [[nodiscard]] LineEquations open_equations(TaskContext& task, std::size_t member_index) const;
   void eliminate_cells(const PatchStage& stage, TaskContext& task) const;
   void solve_ends(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 
   LineScheme scheme_;
-  BlockId equations_block_ = 0;  ///< The LineEquations, then the factors of rotate_lines if there are any.
+  BlockId equations_block_ = 0;  ///< The batch's LineEquations, then any factors of rotate_lines.
   TaskType eliminate_task_ = 0;
   TaskType solve_task_ = 0;
   TaskType substitute_task_ = 0;

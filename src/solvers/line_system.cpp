@@ -28,26 +28,10 @@ constexpr double kMinRelativePivotAcrossLevels = 1e-22;
 constexpr int kMaxUnacceleratedPassCount = 30;
 constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsilon();
 
-/// A face between levels. Its fine cell is coupled to the coarse cell's value plus an interpolation term.
-struct BranchFace {
-  int coarse_cell = 0;
-  int fine_cell = 0;
-  double coarse_conductance = 0;
-  double fine_conductance = 0;
-  int side = 0;  ///< Of the coarse cell: 0 is lower, 1 is upper.
-};
-
-/// The term conductance * (u(cell) - u(other_cell)) in the equation of `cell`. Both cells have the same level.
-struct CellCoupling {
-  int cell = 0;
-  int other_cell = 0;
-  double conductance = 0;
-};
-
 class LineSystem {
  public:
   LineSystem(std::string_view name, const Topology& topology, const PatchGrid& grid, OuterCoupling coupling,
-             std::span<const GatheredRecord> records, const LineScheme& scheme)
+             std::span<GatheredRecord> records, const LineScheme& scheme)
       : name_(name),
         grid_(grid),
         scheme_(scheme),
@@ -56,7 +40,7 @@ class LineSystem {
     std::vector<double> outer_coefficients;
     std::vector<ReducedCell>& cells = elimination_.cells;
     LineGraph graph;
-    for (const GatheredRecord& record : records) {
+    for (GatheredRecord& record : records) {
       ArrayUnpacker arrays(record.bytes);
       arrays.read_array<Link>();
       const int level = arrays.read_value<int>();
@@ -75,23 +59,24 @@ class LineSystem {
         couplings_.push_back({start + end, start + other_end, -ends[end].inner});
         outer_coefficients.push_back(ends[end].outer);
       }
-      if (coupling == OuterCoupling::kToFace) continue;
-      graph.patches.push_back({ends, arrays.read_array<RotatedLine>()});
-      append_values(face_weights_, arrays.read_array());
+      if (coupling == OuterCoupling::kToGhost) {
+        graph.patches.push_back({ends, arrays.read_array<RotatedLine>()});
+        append_values(face_weights_, arrays.read_array());
+      }
+      record.bytes = arrays.get_unread_bytes();
     }
     for (const GatheredLink& entry : links_) connect_ends(entry, coupling, outer_coefficients, graph);
     std::ranges::stable_sort(elimination_.patch_starts, std::greater{}, [&](int start) { return cells[start].level; });
     if (!has_row_sums_) select_methods(graph);
-    if (!branch_faces_.empty() && scheme.interpolation == LevelInterpolation::kLimited) collect_bounds();
+    if (!branch_faces_.empty() && scheme.interpolation == LevelInterpolation::kLimited) bounds_ = collect_bounds();
     elimination_.eliminate_cells();
     elimination_.for_each_cell([&](int cell) { check_pivot(cells[cell]); });
   }
 
-  /// For one record after another, as line_records.h describes them.
-  [[nodiscard]] std::vector<double> compute_replies() const {
+  [[nodiscard]] LineSolution compute_solution() const {
     std::vector<double> terms(branch_faces_.size());
     const std::vector<double> values = iterate_interpolation(terms);
-    return rotation_ ? rotation_->create_replies(values, terms) : values;
+    return {rotation_ ? rotation_->create_replies(values, terms) : values, compute_slope_ratios(values, terms)};
   }
 
  private:
@@ -117,13 +102,36 @@ class LineSystem {
     return has_row_sums_ || methods_[cell] == LineMethod::kRowSums;
   }
 
-  void collect_bounds() {
-    SolutionBounds& bounds = bounds_.emplace();
+  [[nodiscard]] std::optional<SolutionBounds> collect_bounds() const {
+    SolutionBounds bounds;
     elimination_.for_each_cell([&](int cell) {
       const double sign = std::copysign(1.0, elimination_.cells[cell].diagonal);
       if (has_maximum_principle(cell)) bounds.add_equation(sign * row_sums_[cell], sign * sources_[cell]);
     });
-    if (!bounds.has_finite_bound()) bounds_.reset();
+    return bounds.has_finite_bound() ? std::optional(bounds) : std::nullopt;
+  }
+
+  [[nodiscard]] std::vector<double> compute_slope_ratios(std::span<const double> values,
+                                                         std::span<const double> terms) const {
+    const bool is_shared = scheme_.interpolation == LevelInterpolation::kShared && !terms.empty();
+    const std::optional<SolutionBounds> bounds = is_shared ? collect_bounds() : std::nullopt;
+    if (!bounds) return {};
+    // Without a tolerance, the rounding errors of a constant component would flatten the others.
+    const double tolerance = std::clamp(rounding_error_, kInterpolationTolerance, kMaxUncorrectedRoundingError);
+    const auto get_margin = [&](int cell) {
+      return bounds->get_margin(values[cell]) + tolerance * std::abs(values[cell]);
+    };
+    bool keeps_bounds = true;
+    elimination_.for_each_cell(
+        [&](int cell) { keeps_bounds &= !has_maximum_principle(cell) || get_margin(cell) >= 0; });
+    std::vector<double> ratios(keeps_bounds ? 0 : terms.size(), 1);
+    for (std::size_t index = 0; index < ratios.size(); ++index) {
+      const int cell = branch_faces_[index].coarse_cell;
+      const double margin = std::max(0.0, get_margin(cell));
+      if (has_maximum_principle(cell) && std::abs(terms[index]) > margin)
+        ratios[index] = margin / std::abs(terms[index]);
+    }
+    return ratios;
   }
 
   /// select_line_methods has tested the pivots of the cells that have no row sum.
@@ -342,6 +350,8 @@ class LineSystem {
       if (bounds_ && pass < kFirstConstantPass)
         interface.add_limited_terms(side, *bounds_, limiter, take_prefix(remaining_limited, interface.count_faces()));
     }
+    for (std::size_t index = 0; index < scheme_.slope_factors.size(); ++index)
+      terms[index] *= scheme_.slope_factors[index];
     for (std::size_t index = 0; index < limited_terms.size(); ++index) {
       if (has_maximum_principle(branch_faces_[index].coarse_cell)) terms[index] = limited_terms[index];
     }
@@ -369,11 +379,10 @@ class LineSystem {
 
 }  // namespace
 
-std::vector<double> solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
-                                      OuterCoupling coupling, std::span<const GatheredRecord> records,
-                                      const LineScheme& scheme) {
+LineSolution solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
+                               OuterCoupling coupling, std::span<GatheredRecord> records, const LineScheme& scheme) {
   const ScopedTrapMask trap_mask;
-  return LineSystem(name, topology, grid, coupling, records, scheme).compute_replies();
+  return LineSystem(name, topology, grid, coupling, records, scheme).compute_solution();
 }
 
 }  // namespace nudge::mesh

@@ -18,13 +18,19 @@ enum class OuterCoupling : std::uint8_t {
 struct LineScheme {
   LevelInterpolation interpolation = LevelInterpolation::kLinear;
   double min_relative_pivot = kMinRelativePivot;  ///< As in LineEquations.
+  std::span<const double> slope_factors;          ///< For kShared, by face between levels. Empty if all are 1.
 };
 
-/// Returns the reply to one record after another: see line_records.h. Throws Error that names the operation if a line
-/// is singular.
-[[nodiscard]] std::vector<double> solve_line_system(std::string_view name, const Topology& topology,
-                                                    const PatchGrid& grid, OuterCoupling coupling,
-                                                    std::span<const GatheredRecord> records,
-                                                    const LineScheme& scheme = {});
+struct LineSolution {
+  std::vector<double> replies;  ///< To one record after another: see line_records.h.
+  /// For kShared, if the solution has left the range of its inputs: by face between levels, the part of the slope that
+  /// would have kept the interpolated value in that range.
+  std::vector<double> slope_ratios;
+};
+
+/// Removes the arrays that it reads from `records`. Throws Error that names the operation if a line is singular.
+[[nodiscard]] LineSolution solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
+                                             OuterCoupling coupling, std::span<GatheredRecord> records,
+                                             const LineScheme& scheme);
 
 }  // namespace nudge::mesh

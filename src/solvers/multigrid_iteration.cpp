@@ -212,7 +212,7 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   reply.append_array(update.projections);
   reply.append_array(direction_means);
   reply.append_array(residual_sums);
-  get_tree(stage, kCycleRoundTrip).send_replies(task, records, reply, corrections);
+  get_tree(stage, kCycleRoundTrip).send_replies(task, records, reply, {&corrections, 1});
 }
 
 void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) const {

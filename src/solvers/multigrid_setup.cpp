@@ -70,10 +70,13 @@ std::vector<double> MultigridSolve::solve_mode_ends(const PatchStage& stage, std
     return ends;
   }
   const PatchGrid lines{get_grid().extents, 1U << modes_.value().get_line_axis()};
+  std::vector<GatheredRecord> unread_records(records.begin(), records.end());
   const LineScheme scheme{get_stage_grid(stage).interpolates_traces ? LevelInterpolation::kLinear
                                                                     : LevelInterpolation::kConstant};
-  try_direct_solve(
-      [&] { ends = solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, records, scheme); });
+  try_direct_solve([&] {
+    ends =
+        solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, unread_records, scheme).replies;
+  });
   if (!properties.has_level_faces || !bounds.has_finite_bound()) return ends;
   // Amplitudes cannot be limited. If the solution exceeds its bounds, its extremum lies next to a face between levels.
   const Index extents = lines.get_profile_extents();
@@ -118,7 +121,7 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
   const std::vector<double> ends = solve_mode_ends(stage, records, properties, bounds);
   if (!ends.empty()) {
     reply.append_array(std::span<const Index>());
-    return tree.send_replies(task, records, reply, ends);
+    return tree.send_replies(task, records, reply, {&ends, 1});
   }
   const PatchGrid& grid = get_grid();
   const auto cycle = static_cast<int>(get_status(stage).cycle);

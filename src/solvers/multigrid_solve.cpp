@@ -13,7 +13,7 @@ void MultigridSolve::compile(Program& program) {
                          &status_block_, &control_block_, &system_block_, &equations_block_, &properties_block_}) {
     *block = reserve_work_block(program);
   }
-  interpolation_ = select_interpolation(program);
+  interpolation_ = select_interpolation(program, false);
   modes_ = FourierModes::create_for_grid(program, get_grid());
   const auto add_task_type = [&](const char* suffix, auto method) {
     return program.add_task_type(name + suffix, [this, method](const PatchStage& stage, TaskContext& task) {

@@ -33,6 +33,9 @@ struct SolutionBounds {
   [[nodiscard]] double get_upper() const { return has_zero_row_sum == 0 ? max : max <= 0 ? 0 : kInfinity; }
   [[nodiscard]] bool has_finite_bound() const { return std::isfinite(get_lower()) || std::isfinite(get_upper()); }
 
+  /// The distance to the nearer bound. Negative beyond it.
+  [[nodiscard]] double get_margin(double value) const { return std::min(value - get_lower(), get_upper() - value); }
+
   /// Removes the errors of rounding, or of an iteration, that take `values` beyond the bounds.
   void clamp_values(std::span<double> values) const {
     const double lower = get_lower();

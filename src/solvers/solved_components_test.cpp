@@ -157,42 +157,117 @@ const ComponentCase kComponentCases[] = {
 INSTANTIATE_TEST_SUITE_P(Cases, SolvedComponents, testing::ValuesIn(kComponentCases),
                          testing::PrintToStringParamName());
 
-/// The order of the largest error, for a smooth solution that varies along every axis but 1.
-double measure_component_order(ComponentCase test, const FieldOptions& options) {
-  const auto get_mode = [](const Point& point) { return std::cos(kTwoPi * point[0]) * std::cos(kTwoPi * point[2]); };
-  const PointFunction get_source = [&](const Point& point) {
-    return get_mode({point[0], 0, test.dimension_count == 3 ? point[2] : 0});
+/// The order of the largest error of a smooth mode that is constant along axis 1. One of the other components is
+/// oblique, and one is constant.
+double measure_component_order(ComponentCase test, ComponentRoute route, const FieldOptions& options = {}) {
+  const PointFunction get_mode = [&](const Point& point) {
+    return std::cos(kTwoPi * point[0]) * (test.dimension_count == 3 ? std::cos(kTwoPi * point[2]) : 1);
   };
+  const PointFunction get_other = [](const Point& point) { return std::sin(5 * point[0] + 3 * point[1]); };
   const bool conducts_across = test.method == ComponentMethod::kElliptic && test.axes.empty();
   const double damping = conducts_across ? 1 + (test.dimension_count - 1) * test.b.front() * kTwoPi * kTwoPi : 1;
   const auto measure_error = [&](int patch_cells) {
     test.mesh.patch_cells = patch_cells;
     test.mesh.max_level = 1;
     double error = 0;
-    ComponentProgram(test, {get_source, get_source, get_zero}, ComponentRoute::kInPlace, options)
+    ComponentProgram(test, {get_other, get_mode, [](const Point&) { return 0.3; }}, route, options)
         .for_each_cell([&](const Point& center, double, const auto& values) {
-          error = std::max(error, std::abs(values[1] - get_source(center) / damping));
+          error = std::max(error, std::abs(values[1] - get_mode(center) / damping));
         });
     return error;
   };
   const int coarse_count = test.dimension_count == 3 ? 6 : 16;
-  const double coarse_error = measure_error(coarse_count), fine_error = measure_error(2 * coarse_count);
-  return std::log2(coarse_error / fine_error);
+  return std::log2(measure_error(coarse_count) / measure_error(2 * coarse_count));
 }
+
+const ComponentCase kCasesAlongLines[] = {{.name = "Lines", .axes = {1}},
+                                          {.name = "Tridiagonal", .method = ComponentMethod::kTridiagonal},
+                                          {.name = "Sum", .method = ComponentMethod::kSum, .axes = {1}},
+                                          {.name = "Average", .method = ComponentMethod::kAverage, .axes = {1}}};
 
 TEST(SolvedComponentOrder, IsTwoWhereAllAxesConduct) {
-  EXPECT_GT(measure_component_order({.name = "Isotropic"}, {}), 1.8);
-  EXPECT_GT(measure_component_order({.name = "Anisotropic", .b = {0.1, 0.25}}, {}), 1.8);
-  EXPECT_GT(measure_component_order({.name = "Cube", .dimension_count = 3, .mesh = kComponentCube}, {}), 1.8);
+  for (const ComponentCase& test :
+       {ComponentCase{.name = "Isotropic"}, ComponentCase{.name = "Anisotropic", .b = {0.1, 0.25}},
+        ComponentCase{.name = "Cube", .dimension_count = 3, .mesh = kComponentCube}}) {
+    EXPECT_GT(measure_component_order(test, ComponentRoute::kInPlace), 1.8) << test.name;
+  }
 }
 
-TEST(SolvedComponentOrder, IsTwoAcrossLinesOnlyIfTheFieldGivesUpItsRangeOrItsRelations) {
-  for (const ComponentCase& test : {ComponentCase{.name = "Lines", .axes = {1}},
-                                    ComponentCase{.name = "Tridiagonal", .method = ComponentMethod::kTridiagonal},
-                                    ComponentCase{.name = "Sum", .method = ComponentMethod::kSum, .axes = {1}}}) {
-    EXPECT_GT(measure_component_order(test, {}), 0.9) << test.name;
-    EXPECT_GT(measure_component_order(test, {.prolongation = Prolongation::kQuadratic}), 1.8) << test.name;
-    EXPECT_GT(measure_component_order(test, {.limits_components_separately = true}), 1.8) << test.name;
+TEST(SolvedComponentOrder, IsTwoForConsecutiveLineSolvesAndSums) {
+  for (const ComponentCase& test : kCasesAlongLines) {
+    EXPECT_GT(measure_component_order(test, ComponentRoute::kInPlace), 1.8) << test.name;
+    EXPECT_GT(measure_component_order(test, ComponentRoute::kFromAnotherField), 1.8) << test.name;
+  }
+}
+
+TEST(SolvedComponentOrder, IsTwoForOtherLineSolvesAndSumsWithoutTheRangeOrTheRelations) {
+  constexpr ComponentRoute kRoute = ComponentRoute::kThroughScalarField;
+  for (const ComponentCase& test : kCasesAlongLines) {
+    EXPECT_GT(measure_component_order(test, kRoute), 0.9) << test.name;
+    EXPECT_GT(measure_component_order(test, kRoute, {.prolongation = Prolongation::kQuadratic}), 1.8) << test.name;
+    EXPECT_GT(measure_component_order(test, kRoute, {.limits_components_separately = true}), 1.8) << test.name;
+  }
+}
+
+const MeshOptions kBatchMesh{.root_patches = {2, 2}, .patch_cells = 8, .max_level = 1, .boundaries = kAllWalls};
+
+void expect_second_component(const TestMesh& mesh, Field field, double expected) {
+  for (const PatchSnapshot& patch : mesh.last_step.patches) {
+    const std::span<const double> values = patch.get_values(field);
+    for (const double value : values.last(values.size() / 2)) ASSERT_NEAR(value, expected, 1e-12);
+  }
+}
+
+TEST(ComponentBatches, EndBeforeAnOperationThatReadsAnEarlierResult) {
+  TestMesh mesh(2, kBatchMesh);
+  const Field solved = mesh.add_field(get_zero, {.component_count = 2});
+  const Field summed = mesh.add_field(get_zero, {.component_count = 2});
+  mesh.simulation.add_tridiagonal_solve("reset", {.solution = solved, .source = 0.0});
+  mesh.simulation.add_tridiagonal_solve("first", {.solution = solved, .source = 3.0});
+  mesh.simulation.add_tridiagonal_solve("second", {.solution = {solved, 1}, .diagonal = solved, .source = 6.0});
+  mesh.simulation.add_axis_sum("reset_sum", {summed, 0.0, {1}});
+  mesh.simulation.add_axis_sum("first_sum", {summed, 3.0, {1}});
+  mesh.simulation.add_axis_sum("second_sum", {{summed, 1}, summed, {1}});
+  mesh.run_steps();
+  expect_second_component(mesh, solved, 2);
+  expect_second_component(mesh, summed, 3);
+}
+
+TEST(ComponentBatches, EndAtTheStartOfALoop) {
+  TestMesh mesh(2, kBatchMesh);
+  const Field u = mesh.add_field(get_zero, {.component_count = 2});
+  mesh.simulation.add_tridiagonal_solve("first", {.solution = u, .source = 3.0});
+  mesh.simulation.add_do_while(
+      [&] {
+        mesh.simulation.add_tridiagonal_solve("second", {.solution = {u, 1}, .source = 5.0});
+      },
+      [](Control& control) { return control.get_iteration() < 2; });
+  mesh.run_steps();
+  EXPECT_LT(mesh.measure_max_error(u, [](const Point&) { return 3.0; }), 1e-12);
+  expect_second_component(mesh, u, 5);
+}
+
+/// The members have rotated and eliminated lines, in several slices.
+TEST(ComponentBatches, SolveUnlikeEquationsAsSeparateOperationsDo) {
+  TestMesh mesh(3, {.root_patches = {1, 3, 1},
+                    .patch_cells = 32,
+                    .max_level = 1,
+                    .boundaries = kAllWalls,
+                    .refined_axes = {true, true, false}});
+  const Field source =
+      mesh.add_field([](const Point& point) { return std::sin(3 * point[0] + 7 * point[1]) + point[2]; });
+  const Field batched = mesh.add_field(get_zero, {.component_count = 3});
+  const Field separate = mesh.add_field(get_zero, {.component_count = 3, .prolongation = Prolongation::kQuadratic});
+  for (const Field result : {batched, separate}) {
+    for (int component = 0; component < 3; ++component) {
+      const double lower = std::array{-3.0, 0.2, -2.0}[component];
+      mesh.simulation.add_tridiagonal_solve("solve",
+                                            {{result, component}, 1, lower, 1.0, std::abs(lower), source, true});
+    }
+  }
+  mesh.run_steps();
+  for (const PatchSnapshot& patch : mesh.last_step.patches) {
+    EXPECT_TRUE(std::ranges::equal(patch.get_values(batched), patch.get_values(separate)));
   }
 }
 

@@ -38,6 +38,9 @@ class TreeDiscovery final : public Operation {
   /// Valid after this operation.
   [[nodiscard]] TreeNeighbors get_neighbors(const PatchStage& stage, const PatchEditor& patch) const;
 
+  /// After compile. It is empty unless a discovery is under way.
+  [[nodiscard]] BlockId get_search_block() const { return search_block_; }
+
  private:
   /// The first word of the operation_state. The others are the patches with which the stage communicates.
   enum Phase : std::uint8_t { kElectLeaders, kSendLinks, kReceiveNeighbors, kReceiveLinks, kSendNeighbors };

@@ -27,16 +27,10 @@ gather tree. None of 2,400 solves with b from 1e-4 to 1e17 fails or leaves the r
 Their change shrank by 0.01% to 0.4% per pass, or grew. After 200 passes the slopes are now only bounded, and after 400 they are 0.
 16 solves reach the first stage, 9 the second, which is of first order, and none fails. Switching after 60 and 150 passes gave 41 and 16.
 
-## is_admissible
+## Components
 
-A call computes one component, so it cannot evaluate `is_admissible` on the final state. If the result has several components and
-that function, the interpolation between lines is constant. Equal operations on all components then give one convex combination of cells.
-The cost is first order at a change of level. Testing the predicate on the partly updated state would guarantee nothing.
-
-**Open.** Without `is_admissible`, each component is limited alone. Three steep mass fractions then miss their sum by up to 0.02. Axis
-sums always did; line solves kept the sum, but gave negative fractions. Constant interpolation for every field with components would
-cost all of them an order, so the limiter only acts where a value would leave the range. A full fix solves all components in one call.
-`ComponentsKeepTheirSumWithoutAnAdmissibilityTest` is an expected failure.
+The first limiter acted on each component alone, so three steep mass fractions missed their sum by 0.02. Axis sums always had; line
+solves had kept the sum, but gave negative fractions. See [components that are solved one after another](../../solved-components.md).
 
 ## Stiff elliptic lines
 

@@ -33,7 +33,6 @@ source of 1e-7. Such a solve now restarts without interpolation at once.
 **Not tried.** Frozen limiter factors in the operator: the gathered level would not match it, which
 [stalls anisotropic solves](anisotropy-on-closed-lines.md). Clipping and rescaling the result moves heat between independent lines.
 
-**Components.** A solve sees one component, so it cannot call `is_admissible`. A field with that function and several components gets
-no interpolation if its problem has a bound. Each component is then the same convex combination of the cells.
+**Components.** A limiter that sees one component changes their sum: see [solved components](../../solved-components.md).
 
 **Tests.** `src/solvers/solution_bounds_test.cpp`.

@@ -1,0 +1,85 @@
+// Finds the operations that a program applies to several components of one field. Their interpolation between levels
+// must be the same linear map, or it would change linear relations such as the sum of mass fractions.
+#include <set>
+#include <typeinfo>
+
+#include "solvers/collective_operation.h"
+
+namespace nudge::mesh {
+
+bool CollectiveOperation::is_related_to(const Program& program, const CollectiveOperation& other) const {
+  if (typeid(other) != typeid(*this) || other.grid_.axes != grid_.axes ||
+      other.result_.field.index != result_.field.index)
+    return false;
+  const auto are_related = [&](FieldComponent first, FieldComponent second) {
+    const FieldSpec& spec = program.fields[first.field.index];
+    return first.field.index == second.field.index && first.component != second.component &&
+           (spec.is_admissible || !spec.limits_components_separately);
+  };
+  // The components may also pass through one temporary field.
+  return are_related(result_, other.result_) || (source_ && other.source_ && are_related(*source_, *other.source_));
+}
+
+bool CollectiveOperation::can_join_batch(const Program& program, const Batch& batch) const {
+  return std::ranges::all_of(batch, [&](const CollectiveOperation* member) {
+    const auto is_its_result = [&](FieldComponent values) {
+      return values.field.index == member->result_.field.index && values.component == member->result_.component;
+    };
+    return is_related_to(program, *member) && !is_its_result(result_) && std::ranges::none_of(operands_, is_its_result);
+  });
+}
+
+std::vector<CollectiveOperation::Batch> CollectiveOperation::list_batches(const Program& program) {
+  std::set<int> jump_targets;
+  for (const auto& operation : program.operations) {
+    for (const int successor : operation->list_successors()) {
+      if (successor != operation->index + 1) jump_targets.insert(successor);
+    }
+  }
+  std::vector<Batch> batches;
+  for (const auto& operation : program.operations) {
+    const auto* member = dynamic_cast<const CollectiveOperation*>(operation.get());
+    if (member == nullptr) continue;
+    const int start = member->discovery_->index;
+    if (batches.empty() || batches.back().back()->index + 1 != start || jump_targets.contains(start) ||
+        !member->can_join_batch(program, batches.back())) {
+      batches.emplace_back();
+    }
+    batches.back().push_back(member);
+  }
+  return batches;
+}
+
+LevelInterpolation CollectiveOperation::select_interpolation(const Program& program, bool supports_batches) {
+  const FieldSpec& spec = program.fields[result_.field.index];
+  if (spec.prolongation == Prolongation::kQuadratic && !spec.is_admissible) return LevelInterpolation::kLinear;
+  if (!can_have_levels(program)) return LevelInterpolation::kLimited;
+  std::vector<Batch> batches = list_batches(program);
+  const Batch own_batch = *std::ranges::find_if(
+      batches, [&](const Batch& batch) { return contains_handle<const CollectiveOperation*>(batch, this); });
+  const auto has_related_member = [&](const Batch& batch) {
+    return std::ranges::any_of(batch, [&](const CollectiveOperation* member) {
+      return std::ranges::any_of(own_batch, [&](const auto* own) { return own->is_related_to(program, *member); });
+    });
+  };
+  std::erase_if(batches, std::not_fn(has_related_member));
+  if (batches.empty()) return LevelInterpolation::kLimited;
+
+  const auto list_components = [](const Batch& batch) {
+    std::set<std::pair<int, int>> components;
+    for (const CollectiveOperation* member : batch) {
+      components.emplace(member->result_.component, member->source_ ? member->source_->component : 0);
+    }
+    return components;
+  };
+  // A component outside the batch could not share its factors, and ranges alone do not make a cell admissible.
+  const auto components = list_components(own_batch);
+  if (!supports_batches || spec.is_admissible ||
+      std::ranges::any_of(batches, [&](const Batch& batch) { return list_components(batch) != components; })) {
+    return LevelInterpolation::kConstant;
+  }
+  batch_ = own_batch;
+  return LevelInterpolation::kShared;
+}
+
+}  // namespace nudge::mesh
