@@ -26,8 +26,9 @@ field. `component_batches.cpp` selects the interpolation when the program is com
 | `Prolongation::kQuadratic` | linear; gives up the range | 2 |
 | `limits_components_separately` | a limiter for each; gives up the relations | 2 |
 
-**A batch.** Each member only stores its equations, and the last makes one round trip for all. A batch ends before an operation that
-reads an earlier member's result, and at the target of a jump. All batches of related operations must have the same components, since a
+**A batch.** Each member only stores its equations, and the last makes one round trip for all. Kernels that do not use the result field
+may lie between the members. A batch ends before any other operation, before a member that reads an earlier one's result, and at the
+target of a jump. All batches of related operations must have the same components, since a
 component outside could not share the factors. Sums borrow the search block of the tree discovery, because a new block would change the
 ids of stored gather trees.
 
@@ -72,6 +73,10 @@ without slopes. The batch makes one round trip instead of three.
 
 - A shared factor flattens all components where one has a smooth extremum that is constant along the lines. There the error is of first
   order (4.7e-3, 2.3e-3), in the mean still of second (8.5e-5, 2.1e-5).
+- Solves with a kernel between them that reads the field are of first order, with 100 times the error of d32fc89 in the table above, even
+  if their components are unrelated, such as two temperatures. The first solve cannot know whether the second will have its coefficients.
+  Separate limiters would be more accurate for them, but would silently break the sum of fractions. The default keeps the exact
+  properties, and its error converges; `limits_components_separately` declares the components unrelated.
 - A loop over components that solves along x and then y forms no batches. A loop over axes around a loop over components does.
 - Multigrid keeps the relations to its tolerance, not to rounding.
 - Components that kernels copy through a field of one component look unrelated, and are limited separately.

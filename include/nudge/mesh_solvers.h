@@ -3,8 +3,8 @@
 //
 // Operations of one kind on several components of a field keep the linear relations between them, and the range of
 // each. Where levels meet, that lowers the order across lines and planes to 1, unless they are line solves or sums
-// that are added directly after one another. Prolongation::kQuadratic gives up the range instead, and
-// limits_components_separately the relations.
+// with nothing between them but kernels that do not use the result field. Prolongation::kQuadratic gives up the range
+// instead, and limits_components_separately the relations.
 #pragma once
 
 #include <cstdint>

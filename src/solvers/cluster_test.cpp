@@ -78,7 +78,7 @@ TEST(Solvers, TestsOfTheTrueResidualMatchTheReferenceUnderFaults) {
 
 TEST(Solvers, BatchesOfComponentsMatchTheReferenceUnderFaults) {
   Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 8, .max_level = 2});
-  const Field state = simulation.add_field("state", {.component_count = 2});
+  const Field state = simulation.add_field("state", {.halo_width = 1, .component_count = 2});
   const Field temporary = simulation.add_field("temporary", {.component_count = 2, .lifetime = Lifetime::kStep});
   simulation.set_initializer([=](Region& region) {
     region.for_each_cell([&, values = region.write(state)](const Index& cell) {
@@ -87,7 +87,16 @@ TEST(Solvers, BatchesOfComponentsMatchTheReferenceUnderFaults) {
     });
   });
   simulation.set_refinement_criterion(create_random_criterion(1));
-  for (const int index : {0, 1}) simulation.add_axis_sum("sum", {{temporary, index}, {state, index}, {1}});
+  const Field shifted = simulation.add_field("shifted", {.lifetime = Lifetime::kStep});
+  for (const int index : {0, 1}) {
+    const auto shift_component = [=](Region& region) {
+      region.for_each_cell([&, input = region.read(state), output = region.write(shifted)](const Index& cell) {
+        output(cell) = input(shift_index(cell, 0, 1), index);
+      });
+    };
+    simulation.add_kernel("shift", shift_component).reads(state).writes(shifted);
+    simulation.add_axis_sum("sum", {{temporary, index}, shifted, {1}});
+  }
   for (const int index : {0, 1}) {
     simulation.add_elliptic_solve("conduct",
                                   {.solution = {state, index}, .source = {temporary, index}, .a = 1.0, .axes = {1}});

@@ -47,7 +47,7 @@ class CollectiveOperation : public Operation {
     std::uint32_t parameter = 0;  ///< From the previous stage's plan_next_stage.
   };
   static constexpr int kMaxStageCount = 1 << kMaxLevel;
-  /// Consecutive operations of one type on related components, none of which reads the result of an earlier one. Each
+  /// Operations of one type on related components, whose results nothing uses before the last of them has run. Each
   /// stores its inputs in a work block, and the last makes one round trip for all.
   using Batch = std::vector<const CollectiveOperation*>;
 
@@ -94,7 +94,7 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] MutableArray open_result(const PatchStage& stage, TaskContext& task) const;
 
  private:
-  /// All collective operations, in runs of consecutive ones that could form a batch.
+  /// All collective operations, in runs that could form a batch.
   [[nodiscard]] static std::vector<Batch> list_batches(const Program& program);
   /// True if `other` may be the same operation on another component, whose linear relations to this one must be kept.
   [[nodiscard]] bool is_related_to(const Program& program, const CollectiveOperation& other) const;

@@ -3,9 +3,28 @@
 #include <set>
 #include <typeinfo>
 
+#include "mesh/kernel_operation.h"
 #include "solvers/collective_operation.h"
 
 namespace nudge::mesh {
+namespace {
+
+/// True if all that can run between `operation` and the one at `end_index` is kernels that do not use its result field.
+bool can_defer_result(const Program& program, const std::set<int>& jump_targets, const Operation& operation,
+                      int end_index) {
+  const Field result = operation.accesses.written_fields.front();
+  for (int index = operation.index + 1; index < end_index; ++index) {
+    const auto* kernel = dynamic_cast<const KernelOperation*>(program.operations[index].get());
+    if (kernel == nullptr || kernel->scope.is_in_subcycle || jump_targets.contains(index) ||
+        contains_handle(kernel->accesses.read_fields, result) ||
+        contains_handle(kernel->accesses.written_fields, result)) {
+      return false;
+    }
+  }
+  return !jump_targets.contains(end_index);
+}
+
+}  // namespace
 
 bool CollectiveOperation::is_related_to(const Program& program, const CollectiveOperation& other) const {
   if (typeid(other) != typeid(*this) || other.grid_.axes != grid_.axes ||
@@ -40,9 +59,8 @@ std::vector<CollectiveOperation::Batch> CollectiveOperation::list_batches(const 
   for (const auto& operation : program.operations) {
     const auto* member = dynamic_cast<const CollectiveOperation*>(operation.get());
     if (member == nullptr) continue;
-    const int start = member->discovery_->index;
-    if (batches.empty() || batches.back().back()->index + 1 != start || jump_targets.contains(start) ||
-        !member->can_join_batch(program, batches.back())) {
+    if (batches.empty() || !member->can_join_batch(program, batches.back()) ||
+        !can_defer_result(program, jump_targets, *batches.back().back(), member->discovery_->index)) {
       batches.emplace_back();
     }
     batches.back().push_back(member);

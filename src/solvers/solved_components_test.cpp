@@ -9,7 +9,7 @@ namespace nudge::mesh {
 namespace {
 
 enum class ComponentMethod : std::uint8_t { kElliptic, kTridiagonal, kSum, kAverage };
-enum class ComponentRoute : std::uint8_t { kInPlace, kFromAnotherField, kThroughScalarField };
+enum class ComponentRoute : std::uint8_t { kInPlace, kFromAnotherField, kBetweenKernels, kThroughScalarField };
 
 struct ComponentCase {
   const char* name;
@@ -49,6 +49,8 @@ class ComponentProgram {
     };
     mesh_.simulation.add_kernel("inputs", write_inputs).writes(source).writes(row);
     for (int component = 0; component < 3; ++component) {
+      if (route == ComponentRoute::kBetweenKernels)
+        mesh_.simulation.add_kernel("inputs", write_inputs).writes(source).writes(row);
       const bool is_direct = route != ComponentRoute::kThroughScalarField;
       add_operation(is_direct ? FieldComponent(result_, component) : scalar, {source, component}, factor, row);
       if (is_direct) continue;
@@ -108,8 +110,8 @@ class SolvedComponents : public testing::TestWithParam<ComponentCase> {};
 
 TEST_P(SolvedComponents, KeepTheirSumRangeAndIntegrals) {
   const ComponentCase& test = GetParam();
-  for (const ComponentRoute route :
-       {ComponentRoute::kInPlace, ComponentRoute::kFromAnotherField, ComponentRoute::kThroughScalarField}) {
+  for (const ComponentRoute route : {ComponentRoute::kInPlace, ComponentRoute::kFromAnotherField,
+                                     ComponentRoute::kBetweenKernels, ComponentRoute::kThroughScalarField}) {
     const ComponentFunctions fractions = create_steep_fractions(0.52 + 0.013 * static_cast<int>(route));
     double sum_error = 0;
     double min_value = 0;
@@ -197,6 +199,7 @@ TEST(SolvedComponentOrder, IsTwoForConsecutiveLineSolvesAndSums) {
   for (const ComponentCase& test : kCasesAlongLines) {
     EXPECT_GT(measure_component_order(test, ComponentRoute::kInPlace), 1.8) << test.name;
     EXPECT_GT(measure_component_order(test, ComponentRoute::kFromAnotherField), 1.8) << test.name;
+    EXPECT_GT(measure_component_order(test, ComponentRoute::kBetweenKernels), 1.8) << test.name;
   }
 }
 
@@ -231,6 +234,25 @@ TEST(ComponentBatches, EndBeforeAnOperationThatReadsAnEarlierResult) {
   mesh.run_steps();
   expect_second_component(mesh, solved, 2);
   expect_second_component(mesh, summed, 3);
+}
+
+TEST(ComponentBatches, EndBeforeAKernelThatReadsTheResultField) {
+  TestMesh mesh(2, kBatchMesh);
+  const Field u = mesh.add_field(get_zero, {.component_count = 2});
+  const Field copy = mesh.add_field(get_zero);
+  const auto copy_first = [=](Region& region) {
+    region.for_each_cell(
+        [input = region.read(u), output = region.write(copy)](const Index& cell) { output(cell) = input(cell, 0); });
+  };
+  const auto clear_values = [=](Region& region) {
+    region.for_each_cell([output = region.write(u)](const Index& cell) { output(cell, 0) = output(cell, 1) = 0; });
+  };
+  mesh.simulation.add_kernel("clear", clear_values).writes(u);
+  mesh.simulation.add_tridiagonal_solve("first", {.solution = u, .source = 3.0});
+  mesh.simulation.add_kernel("copy", copy_first).reads(u).writes(copy);
+  mesh.simulation.add_tridiagonal_solve("second", {.solution = {u, 1}, .source = copy});
+  mesh.run_steps();
+  expect_second_component(mesh, u, 3);
 }
 
 TEST(ComponentBatches, EndAtTheStartOfALoop) {
