@@ -73,7 +73,6 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [copy-counts](copy-counts.md): copy counts that never overstate.
 - [lost-patches](lost-patches.md): naming the patches of a lost segment.
 - [archive-confirmation](archive-confirmation.md): reading a step back before deleting its copies.
-- [one-archive-writer](one-archive-writer.md): the same writer for running and stopped nodes.
 - [stored-settings](stored-settings.md): settings that belong to the run, and `prune`.
 
 ## Campaigns and clients
@@ -99,6 +98,7 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [index-checks](index-checks.md): index checks in every build.
 - [multigrid](multigrid.md): the elliptic solver, and operations along axes.
 - [line-pivoting](line-pivoting.md): tridiagonal lines that are not diagonally dominant.
+- [solved-components](solved-components.md): keeping relations between components that are solved one by one.
 - [plotfile-readers](plotfile-readers.md): plotfiles that all readers read alike.
 - [edge-example](edge-example.md): the design of the edge turbulence example.
 
@@ -117,6 +117,7 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 
 - [ci-time](ci-time.md): concurrent CI stages and caches.
 - [fault-campaign](fault-campaign.md): random faults in the simulator.
+- [random-feature-tests](random-feature-tests.md): random combinations of mesh features and solvers.
 - [planted-faults](planted-faults.md): proving that the tests can fail.
 - [promise-audit](promise-audit.md): checking the guarantees on real processes.
 - [loosened-tests](loosened-tests.md): a review of tests that changed with the balancer.
