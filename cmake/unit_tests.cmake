@@ -35,6 +35,7 @@ nudge_add_test(starved_workers fault_campaign ARGUMENTS --first-seed 912052 --se
 nudge_add_test(disk_fault_campaign fault_campaign ARGUMENTS --disk-faults --seeds 100 --timeout 600)
 nudge_add_test(turnover_campaign fault_campaign ARGUMENTS --turnover --seeds 60 --timeout 600)
 nudge_add_test(paused_stop_campaign fault_campaign ARGUMENTS --paused-stop --seeds 200 --timeout 600)
+nudge_add_test(outage_during_speculative_contributions fault_campaign ARGUMENTS --paused-stop --first-seed 11934 --seeds 1)
 
 add_executable(crashing_application tests/crashing_application.cpp)
 target_link_libraries(crashing_application PRIVATE nudge)

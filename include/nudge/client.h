@@ -99,7 +99,8 @@ class Client {
   /// Client.
   void read_step(Step step, const std::function<void(const PatchData&)>& consume_patch);
 
-  /// Ends the run at a committed step, from which it can resume. Returns that step.
+  /// Ends the run at a committed step, from which it can resume. Returns that step, which is acknowledged. A run that
+  /// was paused may resume from a later one, which the lost nodes may have acknowledged.
   Step stop_run();
   /// Returns when the node, given by name or address, has handed over its patches and copies and has left.
   /// Throws if it fails or is evicted before that.

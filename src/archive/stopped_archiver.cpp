@@ -7,8 +7,6 @@
 namespace nudge {
 namespace {
 
-constexpr std::uint32_t kMaxSpeculativeFailureCount = 10;
-
 bool is_final_state(RunState state) { return state == RunState::kFinished || state == RunState::kFailed; }
 
 }  // namespace
@@ -87,8 +85,7 @@ void StoppedArchiver::finish_attempt() {
   std::optional<ArchiveError> error = attempt_.error;
   const bool is_speculative = !error && !attempt_.speculative_error.empty() && !attempt_.has_incomplete_step;
   if (!error && !attempt_.speculative_error.empty()) error = {attempt_.speculative_error};
-  const bool has_attempts = !is_speculative || ++speculative_failure_count_ < kMaxSpeculativeFailureCount;
-  if (error && error->kind == ArchiveError::Kind::kUnavailable && has_attempts && options_.should_retry(error->message))
+  if (error && error->kind == ArchiveError::Kind::kUnavailable && options_.should_retry(error->message))
     return attempt_timer_.start(options_.timeouts.retry_interval);
   if (is_speculative) {
     environment_.log_warning(

@@ -37,7 +37,7 @@ class StoppedArchiver {
   struct Job {
     std::function<void()> run;  ///< Calls finish_job or fail_job, or throws Error.
     Step step;                  ///< Zero unless it stores that step.
-    /// It only serves steps that other nodes may publish, so a lasting failure does not fail this node.
+    /// It only serves steps that other nodes may publish, so a failure that outlasts the retries is only a warning.
     bool is_speculative = false;
     bool is_precondition = false;  ///< Its failure ends the attempt.
   };
@@ -78,7 +78,6 @@ class StoppedArchiver {
   StepSet kept_steps_;
   std::set<Step> written_steps_;
   std::set<std::string> merged_names_;  ///< Of the stop records.
-  std::uint32_t speculative_failure_count_ = 0;
   std::function<void(const StoppedArchiveResult&)> on_finished_;
   Timer job_timer_;
   Timer attempt_timer_;

@@ -182,25 +182,27 @@ TEST_F(FailoverTest, LinkBetweenTwoVotersCanStayBroken) {
   EXPECT_EQ(cluster.get_latest_epoch(), epoch);
 }
 
-TEST_F(FailoverTest, BrokenLinkCostsNoEpoch) {
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
-    SCOPED_TRACE(seed);
-    ControlCluster& cluster = start_cluster(24, seed);
-    const MachineIndex source = seed % 4 == 0 ? cluster.find_coordinator() : seed % 24;
-    const MachineIndex destination = (source + 1 + seed % 23) % 24;
-    cluster.get_simulator().get_fabric().block_direction(destination, source);
-    if (seed % 3 != 0) cluster.get_simulator().get_fabric().block_direction(source, destination);
-    cluster.get_node(source)->get_messenger().send(cluster.get_node(destination)->get_id(), Heartbeat{});
-    const Epoch epoch = cluster.get_latest_epoch();
-    for (int second = 0; second < 30; ++second) {
-      ASSERT_TRUE(cluster.wait_until_running(24, 1s));
-      cluster.get_simulator().run_for(1s);
-    }
-    cluster.get_simulator().get_fabric().heal_partition();
-    cluster.get_simulator().run_for(5s);
-    EXPECT_EQ(cluster.get_latest_epoch(), epoch);
+class SeededFailoverTest : public FailoverTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SeededFailoverTest, BrokenLinkCostsNoEpoch) {
+  const std::uint64_t seed = GetParam();
+  ControlCluster& cluster = start_cluster(24, seed);
+  const MachineIndex source = seed % 4 == 0 ? cluster.find_coordinator() : seed % 24;
+  const MachineIndex destination = (source + 1 + seed % 23) % 24;
+  cluster.get_simulator().get_fabric().block_direction(destination, source);
+  if (seed % 3 != 0) cluster.get_simulator().get_fabric().block_direction(source, destination);
+  cluster.get_node(source)->get_messenger().send(cluster.get_node(destination)->get_id(), Heartbeat{});
+  const Epoch epoch = cluster.get_latest_epoch();
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(cluster.wait_until_running(24, 1s));
+    cluster.get_simulator().run_for(1s);
   }
+  cluster.get_simulator().get_fabric().heal_partition();
+  cluster.get_simulator().run_for(5s);
+  EXPECT_EQ(cluster.get_latest_epoch(), epoch);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededFailoverTest, testing::Range(0, 40));
 
 TEST_F(FailoverTest, RejectedOrStalledLinkCostsNoEpoch) {
   constexpr MachineIndex kNodeCount = 7;

@@ -30,9 +30,9 @@ void limit_prune_files_if_readable(Disk& archive, ReplicatedState& state) {
 
 /// At the founding. If an earlier job has claimed `archive`, a named file that has appeared since then is an output.
 void record_input_files(Variables files, Disk* archive, ReplicatedState& state) {
-  const Buffer file =
-      archive == nullptr ? Buffer{} : read_or_return_empty(*archive, kArchiveIdentityName, 0, kMaxManifestBytes);
-  const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
+  const std::optional<Buffer> file =
+      archive == nullptr ? std::nullopt : archive->read_if_present(kArchiveIdentityName, 0, kMaxManifestBytes);
+  const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file.value_or(Buffer{}));
   if (owner && owner->run_identity == state.identity && owner->variables.contains(kInputFileVariablePrefix))
     std::erase_if(files, [&](const auto& entry) { return !owner->variables.contains(entry.first); });
   state.variables.merge(files);

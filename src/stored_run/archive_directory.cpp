@@ -75,13 +75,16 @@ StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_
   const StoredRun& run = stored.get_run();
   if (run_status && !run.is_finished && !run.is_failed && run.committed_step < run.settings.final_step)
     mark_last_step(data_directory, run.committed_step);
+  EventLoop loop;
+  const Duration timeout = limit_timeout(kArchiveTimeout, loop.get_time(), time_limit);
+  // Opened as shared directories, whose blocking reads time out.
   std::vector<std::unique_ptr<Disk>> disks;
   StoppedNodes nodes{.run = run,
                      .status = run_status.value_or(stored.get_status()),
                      .has_all_disks = run_status.has_value(),
                      .is_archive_claimed = [&] { return is_claimed_archive(archive_directory, run.variables); }};
   for (const std::filesystem::path& directory : expand_directories({data_directory}))
-    nodes.disks.push_back(disks.emplace_back(open_directory_read_only(directory)).get());
+    nodes.disks.push_back(disks.emplace_back(open_archive_directory(loop, directory, timeout)).get());
 
   bool has_warned = false;
   const auto should_retry = [&](const std::string& error) {
@@ -90,8 +93,7 @@ StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_
       print_to_stderr("{}{}. Retrying\n", kWarningPrefix, describe_incomplete_archive(archive_directory, error));
     return true;
   };
-  EventLoop loop;
-  const std::unique_ptr<Disk> archive = open_archive_directory(loop, archive_directory);
+  const std::unique_ptr<Disk> archive = open_archive_directory(loop, archive_directory, timeout);
   std::random_device random;
   const ArchiveEnvironment environment{
       loop, [&] { return std::uniform_int_distribution<std::uint64_t>()(random); },

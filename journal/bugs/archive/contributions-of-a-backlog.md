@@ -10,3 +10,5 @@
 - **Rejected:** Short manifests, as if the previous step were published. If it never is, the history has a gap.
 - **Test:** `test_last_step_is_combined_before_the_backlog` failed without the early combination, and without the short contributions.
   The late node has no test.
+
+**Superseded** by [one archive writer](../../one-archive-writer.md), whose tests replace or extend those above.

@@ -16,3 +16,5 @@ the first failure they write `unarchived.step`, from which the next invocation k
 **Left.** The step is not kept if the node that restarts the log lacks the file. The run continues from that step, so it loses no progress.
 
 **Tests.** `tests/test_archive_retries.py`.
+
+**Superseded** by [one archive writer](../../one-archive-writer.md), whose tests replace or extend those above.

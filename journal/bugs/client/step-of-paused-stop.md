@@ -10,3 +10,5 @@
 `test_remote_watch_ends_with_the_stop_of_a_paused_run` is expected to fail.
 
 **Test.** `test_stop_of_paused_run_names_the_step_of_the_resume`.
+
+**Superseded** by [one archive writer](../../one-archive-writer.md), whose tests replace or extend those above.

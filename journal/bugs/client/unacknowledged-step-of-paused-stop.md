@@ -21,3 +21,5 @@ to a client. In the second case the resume must keep the commit, so it keeps it 
 
 **Tests.** `test_stop_of_paused_run_names_the_step_of_the_resume`. `test_stop_of_paused_run_returns_an_acknowledged_step` is expected
 to fail. It passes if no commit was in flight when the sync was blocked.
+
+**Superseded** by [one archive writer](../../one-archive-writer.md), whose tests replace or extend those above.

@@ -172,7 +172,7 @@ FaultScenario generate_paused_stop_scenario(std::uint64_t seed) {
       .has_paused_stop = true};
   ClusterOptions& cluster = scenario.simulation.cluster;
   cluster.simulator = {.seed = seed, .profile = draw_profile(random)};
-  cluster.node_count = random.draw_element(std::array{3, 3, 4, 4, 4, 5, 6, 7, 9, 12});
+  cluster.node_count = random.draw_element(std::array{3, 4, 4, 4, 5, 6, 7, 7, 9, 12});
   cluster.machine.has_archive = true;
   cluster.node = draw_node_options(random, scenario.workload.steps.count);
   draw_memory_limits(seed, cluster.node);

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "archive/stopped_archiver.h"
-#include "consensus/log_file.h"
 #include "simulator/checkers/paused_stop_checker.h"
 #include "simulator/voter_disks.h"
 
@@ -117,13 +116,11 @@ class PausedStop {
     const std::size_t count =
         has_many_survivors ? victims.size() / 2 + 1 : victims.size() - 1 - (random_.draw_index(5) > 0);
     while (victims.size() > count) std::erase(victims, random_.draw_element(victims));
-    // The logs of the other voters then have commits that the nodes do not know as acknowledged.
-    if (random_.draw_boolean(0.5)) delay_log_of(victims);
     simulator_.run_for(random_.draw_log_uniform(100us, 1s));
+    if (random_.draw_boolean(0.8)) wait_for_unacknowledged_commit(victims);
     for (Machine* machine : victims) {
       log_event(machine->get_name() + " dies");
       random_.draw_boolean(0.5) ? machine->kill() : machine->cut_power();
-      machine->get_volume().intercept_write = {};
     }
     const auto is_paused = [](ControlPlane& control) { return control.get_status().state == RunState::kPaused; };
     const auto has_logged_end = [&](const Machine* machine) {
@@ -135,12 +132,20 @@ class PausedStop {
     return !is_finished();
   }
 
-  static void delay_log_of(const std::vector<Machine*>& machines) {
-    for (Machine* machine : machines) {
-      machine->get_volume().intercept_write = [](const std::string& name, std::uint64_t, BufferChain&) {
-        return name == kControlLogFileName ? std::make_error_code(std::errc::io_error) : std::error_code();
-      };
-    }
+  /// In the log of a survivor. The survivors then differ in their last step, unless all of them are voters.
+  void wait_for_unacknowledged_commit(const std::vector<Machine*>& victims) {
+    const auto has_unacknowledged_commit = [&](Machine* machine) {
+      Node* node = std::ranges::count(victims, machine) > 0 ? nullptr : SimulatedCluster::find_node(*machine);
+      const std::optional<LogHead> head = node == nullptr ? std::nullopt : node->get_control().build_log_head();
+      return head && head->committed_step > cluster_.get_acknowledged_step();
+    };
+    const std::vector<Machine*> voters = list_voter_machines(machines_);
+    const Step step = cluster_.get_acknowledged_step();
+    simulator_.run_until(
+        [&] {
+          return cluster_.get_acknowledged_step() > step || std::ranges::any_of(voters, has_unacknowledged_commit);
+        },
+        kPausedStopTimeout);
   }
 
   void stop_survivors() {
@@ -292,9 +297,11 @@ class PausedStop {
     }
     simulator_.run_until([&] { return cluster_.get_newest_view()->get_epoch() > former_epoch; }, kPausedStopTimeout);
     const Step resume_step = cluster_.get_newest_view()->get_base_step();
-    wait_until([&] { return cluster_.list_running_machines() == machines_; }, "a node does not start");
+    wait_until([&] { return cluster_.get_newest_view()->get_size() == machines_.size(); }, "a node does not join");
     if (!was_stopped) return {};
-    std::vector steps{resume_step, has_late_nodes ? Step{} : acknowledged_step};
+    const RunSettings& settings = cluster_.get_options().node.control.settings;
+    const bool may_be_dropped = has_late_nodes && (settings.keep_last != 0 || settings.keep_every != 0);
+    std::vector steps{resume_step, may_be_dropped ? Step{} : acknowledged_step};
     std::erase(steps, Step{});
     return steps;
   }
