@@ -59,9 +59,21 @@ void create_durable_directory(const std::filesystem::path& path, FileAccess acce
 }
 
 /// Creates one missing subdirectory, but never `directory` itself: its file system may be unmounted.
-FileHandle create_file(const std::filesystem::path& directory, const std::filesystem::path& name, FileAccess access) {
+FileHandle create_file(const std::filesystem::path& directory, const std::filesystem::path& name, FileAccess access,
+                       bool is_direct) {
   if (name.has_parent_path()) create_subdirectory(directory / name.parent_path(), access);
+  try {
+    // GPFS ignores O_DIRECT unless `open` gets it.
+    if (is_direct) return {directory / name, O_WRONLY | O_CREAT | O_DIRECT, access};
+  } catch (const std::system_error& error) {
+    // A file system without O_DIRECT refuses the flag, and is written through the page cache.
+    if (error.code() != std::errc::invalid_argument) throw;
+  }
   return {directory / name, O_WRONLY | O_CREAT, access};
+}
+
+bool covers_whole_blocks(std::uint64_t offset, const BufferChain& data) {
+  return offset % kDiskBlockBytes == 0 && get_size_bytes(data) % kDiskBlockBytes == 0;
 }
 
 Buffer read_open_file(const FileHandle& file, std::uint64_t offset, std::uint64_t size_bytes) {
@@ -187,13 +199,14 @@ void publish_output(const std::filesystem::path& partial_path, const std::filesy
 }
 
 void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
-  OpenFile& file = open_file(name);
+  const bool is_direct = covers_whole_blocks(offset, data);
+  OpenFile& file = open_file(name, is_direct);
   // A snapshot may have linked the file since it was opened.
   if (file.handle.count_hard_links() > 1 && has_other_hard_link(directory_ / name)) {
     const std::uint64_t end_offset = file.end_offset;
     const std::uint64_t reused_bytes = file.reused_bytes;
     files_.erase(name);
-    OpenFile& copy = open_file(name);
+    OpenFile& copy = open_file(name, is_direct);
     copy.end_offset = end_offset;
     copy.reused_bytes = reused_bytes;
     return write_file(name, offset, data);
@@ -203,7 +216,7 @@ void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, 
 }
 
 void DirectoryWriter::sync_file(const std::string& name) {
-  OpenFile& file = open_file(name);
+  OpenFile& file = open_file(name, /*is_direct=*/false);
   check_system_call(::fdatasync(file.handle.get_descriptor()));
   // Writes to an unlinked file succeed, but nothing can read them again.
   struct stat status {};
@@ -223,7 +236,8 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
   const std::filesystem::path temporary_path = directory_ / temporary_name;
   try {
-    OpenFile file{create_file(directory_, temporary_name, access_)};
+    const bool is_direct = covers_whole_blocks(0, data);
+    OpenFile file{create_file(directory_, temporary_name, access_, is_direct), is_direct};
     if (access_ == FileAccess::kPrivate) mark_file_as_original(file.handle.get_descriptor());
     write_chain(file, 0, data);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
@@ -245,9 +259,8 @@ void DirectoryWriter::remove_file(const std::string& name) {
 
 void DirectoryWriter::write_scratch_file(const std::string& name, const BufferChain& data) {
   scratch_names_.insert(name);
-  const FileHandle file = create_file(directory_, name, access_);
+  const FileHandle file = create_file(directory_, name, access_, is_scratch_direct_);
   const TimePoint start_time = std::chrono::steady_clock::now();
-  if (is_scratch_direct_) ::fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
   std::uint64_t offset = 0;
   for (const Buffer& piece : data) write_bytes(file, std::exchange(offset, offset + piece.size()), piece.get_bytes());
   scratch_budget_time_ = std::max(scratch_budget_time_, start_time) +
@@ -298,14 +311,14 @@ void DirectoryWriter::close_idle_files(std::size_t max_count) {
   spare_files_.delete_files_before(std::chrono::steady_clock::now() - SpareFiles::kLifetime);
 }
 
-DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
+DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name, bool is_direct) {
   auto found = files_.find(name);
   if (found == files_.end()) {
     const bool is_new = !std::filesystem::exists(directory_ / name);
     if (written_names_.contains(name) && is_new) report_deleted_file(name);
     const bool is_reused = is_new && spare_files_.take_file(directory_ / name);
     unshare_file(directory_ / name, access_);
-    found = files_.emplace(name, OpenFile{create_file(directory_, name, access_)}).first;
+    found = files_.emplace(name, OpenFile{create_file(directory_, name, access_, is_direct), is_direct}).first;
     if (is_reused) found->second.reused_bytes = std::filesystem::file_size(directory_ / name);
     written_names_.insert(name);
   }
@@ -314,8 +327,8 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name) {
 }
 
 void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data) {
-  const bool is_aligned = offset % kDiskBlockBytes == 0 && get_size_bytes(data) % kDiskBlockBytes == 0;
-  // A file system without O_DIRECT refuses the flag, and then writes through the page cache.
+  const bool is_aligned = covers_whole_blocks(offset, data);
+  // Never for a segment, whose writes are all aligned. If this fails, the write goes through the page cache.
   if (is_aligned != file.is_direct) ::fcntl(file.handle.get_descriptor(), F_SETFL, is_aligned ? O_DIRECT : 0);
   file.is_direct = is_aligned;
 

@@ -118,7 +118,8 @@ class DirectoryWriter {
     void truncate_stale_bytes();
   };
 
-  [[nodiscard]] OpenFile& open_file(const std::string& name);
+  /// `is_direct` has no effect on a file that is open.
+  [[nodiscard]] OpenFile& open_file(const std::string& name, bool is_direct);
   [[noreturn]] void report_deleted_file(const std::string& name);
   void write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data);
 

@@ -7,10 +7,12 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdarg>
 #include <fstream>
 #include <functional>
 
 #include "base/testing/temporary_directory.h"
+#include "platform/aligned_buffer.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
 
@@ -33,6 +35,12 @@ class FileSyncTest : public testing::Test {
   static bool should_refuse_write(int descriptor) {
     return current != nullptr && current->refuses_direct_writes && (fcntl(descriptor, F_GETFL) & O_DIRECT) != 0;
   }
+  /// Returns false if the call is to fail.
+  static bool record_open(const char* path, int flags) {
+    if (current == nullptr || (flags & O_DIRECT) == 0) return true;
+    current->direct_names.push_back(fs::path(path).filename());
+    return !current->refuses_direct_opens;
+  }
 
  protected:
   void SetUp() override { current = this; }
@@ -42,7 +50,9 @@ class FileSyncTest : public testing::Test {
   TemporaryDirectory directory;
   fs::path root = fs::canonical(directory.get_path());
   std::vector<std::string> calls;
+  std::vector<std::string> direct_names;  ///< Of the files that were opened with O_DIRECT.
   bool refuses_direct_writes = false;
+  bool refuses_direct_opens = false;
 };
 
 TEST_F(FileSyncTest, SyncsTheEntryOfEachNewDirectory) {
@@ -90,6 +100,23 @@ TEST_F(FileSyncTest, WritesThroughThePageCacheIfADirectWriteIsRefused) {
   const Buffer block = Buffer::copy_from(std::vector<std::byte>(4096, std::byte{7}));
   DirectoryWriter(root).write_file("segment", 0, {block});
   EXPECT_EQ(read_file_range(root / "segment", 0, 5000), block);
+}
+
+TEST_F(FileSyncTest, RequestsDirectWritesWhenItOpensAFile) {
+  const Buffer block = copy_to_aligned_buffer({Buffer::copy_from(std::vector<std::byte>(4096, std::byte{7}))});
+  for (const bool is_refused : {false, true}) {
+    refuses_direct_opens = is_refused;
+    DirectoryWriter writer(root);
+    writer.write_file("segment", 0, {block});
+    writer.write_file("log", 0, {block.slice(0, 100)});
+    writer.replace_file("part", {block});
+    writer.write_scratch_file("messages", {block});
+    EXPECT_THAT(std::exchange(direct_names, {}), ElementsAre("segment", testing::StartsWith("part."), "messages"));
+    for (const char* name : {"segment", "part", "messages"}) {
+      EXPECT_EQ(read_file_range(root / name, 0, 5000), block);
+      fs::remove(root / name);
+    }
+  }
 }
 
 TEST_F(FileSyncTest, SyncsAnOutputTreeBeforeItsRename) {
@@ -196,6 +223,19 @@ TEST_F(FailedSyncTest, FailsTheOpeningOfADataDirectory) {
 }  // namespace nudge
 
 extern "C" {
+
+// The assembler name avoids a conflict with the inline wrapper of _FORTIFY_SOURCE.
+int open_and_record(const char* path, int flags, ...) __asm__("open");
+int open_and_record(const char* path, int flags, ...) {
+  std::va_list arguments;
+  va_start(arguments, flags);
+  // NOLINTNEXTLINE(clang-analyzer-valist.Uninitialized): va_start has initialized it.
+  const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  if (nudge::FileSyncTest::record_open(path, flags)) return openat(AT_FDCWD, path, flags, mode);
+  errno = EINVAL;
+  return -1;
+}
 
 int fsync(int descriptor) {
   nudge::FileSyncTest::record_call("sync", descriptor);
