@@ -1,6 +1,7 @@
 #include "transport/listener.h"
 
 #include <charconv>
+#include <limits>
 
 #include "base/check.h"
 
@@ -45,6 +46,8 @@ BoundAcceptor open_tcp_acceptor(asio::io_context& io_context, const Address& add
 
 Listener::Listener(StreamAcceptor acceptor, Callbacks callbacks)
     : acceptor_(std::move(acceptor)), retry_timer_(acceptor_.get_executor()), callbacks_(std::move(callbacks)) {
+  // The kernel limits the backlog to net.core.somaxconn. Asio's default is SOMAXCONN, which is 128 before glibc 2.31.
+  acceptor_.listen(std::numeric_limits<int>::max());
   acceptor_.non_blocking(true);
   wait_for_connection();
 }
