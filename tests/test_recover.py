@@ -278,6 +278,18 @@ def test_directories_with_only_segments_get_their_key_back(data_directory: Path,
     assert sorted(path.parent.name for path in data_directory.glob("*/run-*.key")) == ["n00", "n01", "n02"]
 
 
+def test_recover_refuses_a_directory_that_another_host_uses(data_directory: Path) -> None:
+    run_to_step(data_directory, 5)
+    labels = {path: path.read_bytes() for path in data_directory.glob("*/control.id")}
+    # On Lustre and NFS, another host sees the lock on this file, but not the lock on the directory.
+    with open(data_directory / "n02" / "endpoints.json", "a") as endpoint_file:
+        fcntl.lockf(endpoint_file, fcntl.LOCK_EX)
+        result = subprocess.run([NUDGE, "recover", "--data-dir", data_directory], capture_output=True, text=True,
+                                timeout=TIMEOUT_S)
+    assert result.returncode == 1 and "in use by another process" in result.stderr
+    assert labels and {path: path.read_bytes() for path in labels} == labels
+
+
 @pytest.mark.parametrize("fault", ["lock", "missing_label", "write_error", "full_stdout"])
 def test_failed_recover_leaves_no_mark(data_directory: Path, fault: str) -> None:
     run_to_step(data_directory, 5)

@@ -1,7 +1,6 @@
 #include "client/endpoint_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -23,10 +22,39 @@ constexpr const char* kFileName = "endpoints.json";
 /// A process that was just killed holds its lock until the kernel has ended all of its threads.
 constexpr std::chrono::milliseconds kLockTimeout{2000};
 
+/// The locks are on bytes of the file, because a lock on a directory excludes no other host on Lustre and NFS. This
+/// byte is locked while the addresses are valid.
+constexpr off_t kAddressLockOffset = 0;
+
 /// Zero after an error. The device number is left out, as it differs between the hosts of a shared file system.
 std::uint64_t read_inode(const std::filesystem::path& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+/// The byte that a writer of `directory` locks. Each snapshot that links the file has its own. The offsets of some NFS
+/// servers have only 31 bits.
+off_t compute_writer_lock_offset(const std::filesystem::path& directory) {
+  return kAddressLockOffset + 1 + static_cast<off_t>(read_inode(directory) % (1U << 30U));
+}
+
+/// Returns errno, or zero.
+int lock_byte(int descriptor, off_t offset) {
+  struct flock lock = {.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
+  return fcntl(descriptor, F_OFD_SETLK, &lock) == 0 ? 0 : errno;
+}
+
+/// Takes no lock on a file system that has none. Throws std::system_error.
+FileHandle acquire_writer_lock(const std::filesystem::path& directory) {
+  FileHandle file(directory / kFileName, O_WRONLY | O_CREAT);
+  const int error_number = lock_byte(file.get_descriptor(), compute_writer_lock_offset(directory));
+  if (error_number != 0 && !is_locking_unsupported(error_number))
+    throw std::system_error(error_number, std::generic_category());
+  // A starting process may have replaced the file since it was opened.
+  struct stat status {};
+  check_system_call(fstat(file.get_descriptor(), &status));
+  if (status.st_ino != read_inode(directory / kFileName)) throw std::system_error(EAGAIN, std::generic_category());
+  return file;
 }
 
 /// Throws nlohmann::json::exception if the file is missing or malformed, and Error if it cannot be read.
@@ -48,8 +76,7 @@ bool names_other_directory(const std::filesystem::path& directory) {
 void remove_hard_linked_file(const std::filesystem::path& directory) {
   if (!has_other_hard_link(directory / kFileName)) return;
   // Of two processes that start at once, one could otherwise remove the file that the other has just locked.
-  const FileHandle lock(directory, O_RDONLY | O_DIRECTORY);
-  if (flock(lock.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && !is_locking_unsupported(errno)) check_system_call(-1);
+  const FileHandle lock = acquire_writer_lock(directory);
   if (has_other_hard_link(directory / kFileName) && !is_directory_in_use(directory))
     std::filesystem::remove(directory / kFileName);
 }
@@ -65,11 +92,19 @@ void remove_hard_linked_file(const std::filesystem::path& directory) {
 bool is_directory_in_use(const std::filesystem::path& directory) {
   const int descriptor = open((directory / kFileName).c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
-  struct flock lock = {.l_type = F_RDLCK};
+  struct flock lock = {.l_type = F_RDLCK, .l_start = kAddressLockOffset, .l_len = 1};
   const bool has_conflict =
       fcntl(descriptor, F_OFD_GETLK, &lock) == 0 ? lock.l_type != F_UNLCK : is_host_lock_held(directory / kFileName);
   close(descriptor);
   return has_conflict && !(has_other_hard_link(directory / kFileName) && names_other_directory(directory));
+}
+
+FileHandle lock_stopped_directory(const std::filesystem::path& directory) {
+  try {
+    return acquire_writer_lock(directory);
+  } catch (const std::system_error& error) {
+    throw_lock_error(directory, error.code().value());
+  }
 }
 
 EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(directory / kFileName) {
@@ -90,8 +125,8 @@ EndpointFile::EndpointFile(const std::filesystem::path& directory) : path_(direc
     throw_error("cannot write to the data directory {}: {}", directory.string(),
                 std::generic_category().message(errno));
   }
-  struct flock lock = {.l_type = F_WRLCK};
-  int error_number = fcntl(descriptor_, F_OFD_SETLK, &lock) == 0 ? 0 : errno;
+  int error_number = lock_byte(descriptor_, compute_writer_lock_offset(directory));
+  if (error_number == 0) error_number = lock_byte(descriptor_, kAddressLockOffset);
   if (is_locking_unsupported(error_number))
     error_number = capture_error([&] { host_lock_ = acquire_host_lock(path_); }).value();
   if (error_number == 0 && ftruncate(descriptor_, 0) != 0) error_number = errno;

@@ -38,6 +38,10 @@ class EndpointFile {
   FileHandle host_lock_;  ///< Only on a file system without locks.
 };
 
+/// Until the result is closed, no process on any host can construct an EndpointFile or call this for `directory`.
+/// Clients still find the directory unused. Throws Error if it is in use or is not writable.
+[[nodiscard]] FileHandle lock_stopped_directory(const std::filesystem::path& directory);
+
 [[nodiscard]] bool is_directory_in_use(const std::filesystem::path& directory);
 
 /// Those of the last process that used `directory` or its original, even if it has exited. Empty if there are none.

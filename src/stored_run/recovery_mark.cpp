@@ -1,5 +1,6 @@
 #include "stored_run/recovery_mark.h"
 
+#include "client/endpoint_file.h"
 #include "consensus/disk_label.h"
 #include "membership/recover.h"
 #include "platform/linux_disk.h"
@@ -10,6 +11,7 @@ void write_to_directory(const std::filesystem::path& directory,
                         const std::function<void(Disk&, Disk::WriteCallback)>& write) {
   EventLoop loop;
   const std::unique_ptr<Disk> disk = open_data_directory(loop, directory);
+  const FileHandle lock = lock_stopped_directory(directory);
   std::error_code write_error;
   write(*disk, [&](std::error_code error) {
     write_error = error;
