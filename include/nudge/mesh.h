@@ -124,7 +124,8 @@ class SimulationBase : public Application {
   /// them in place, for example to evaluate a metric or an equilibrium at the new resolution.
   void set_regrid_hook(KernelFunction hook);
   /// `kernel` sets the ghost cells of `field` beyond the walls of `axis` whenever they are read. It may read all
-  /// scalars, and the current values of the fields `inputs`.
+  /// scalars, and the current values of the fields `inputs`. Prolongation::kLimited also calls it when a patch at the
+  /// wall refines, with the values at the end of the step.
   void set_boundary_kernel(Field field, int axis, const std::vector<Field>& inputs, BoundaryKernel kernel);
 
   KernelBuilder add_kernel(std::string name, KernelFunction kernel);

@@ -17,6 +17,7 @@ bool is_live_after(const Program& program, const Operation& source, Field field)
   while (!pending.empty()) {
     const int index = pending.back();
     pending.pop_back();
+    if (index >= program.agreement_operation && program.fields[field.index].is_read_by_regrid) return true;
     if (index >= program.agreement_operation || is_visited[index]) continue;
     is_visited[index] = true;
     const Operation& operation = *program.operations[index];

@@ -1,6 +1,7 @@
 #include "mesh/limited_prolongation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <vector>
 
@@ -132,12 +133,25 @@ class CellDivider {
                      (center[upper + other_lower] + center[lower + other_upper]));
   }
 
-  /// The change from `cell` to the ghost value of the wall function. It is 0 if a boundary kernel can replace that.
+  /// The change from `cell` to the ghost value beyond a wall. It is 0 for a boundary kernel that has not run.
   [[nodiscard]] double compute_wall_difference(const Index& cell, int component, int axis, bool is_upper) const {
-    if (field_.boundary_kernels[axis]) return 0;
     const double value = *coarse_.values.get_address(cell, component);
-    const Point coordinates = get_coordinates(field_, coarse_.geometry, shift_index(cell, axis, is_upper ? 1 : -1));
+    const Index ghost = shift_index(cell, axis, is_upper ? 1 : -1);
+    if (field_.boundary_kernels[axis]) {
+      const double difference = coarse_.wall_values ? *coarse_.wall_values->get_address(ghost, component) - value : 0;
+      // A kernel's inputs need not be valid at the end of the step.
+      return std::isfinite(difference) ? difference : 0;
+    }
+    const Point coordinates = get_coordinates(field_, coarse_.geometry, ghost);
     return field_.wall({axis, is_upper, component, coordinates, coarse_.geometry.cell_size, value}) - value;
+  }
+
+  /// A halo cannot run the boundary kernel of its coarse neighbor, so all its cells at that wall take the slope from
+  /// the fine cells. Returns the number of coarse cells from a fine face for which every receiver has those.
+  [[nodiscard]] int get_visible_depth(int normal) const {
+    const int halo_depth = (field_.halo_width + 1) / 2;
+    if (!field_.prolongs_from_ghosts) return halo_depth;
+    return std::min(halo_depth, field_.owned_box.upper[normal] / 2 - halo_depth);
   }
 
   /// Also extends `bounds` by the values beyond that face.
@@ -173,9 +187,14 @@ class CellDivider {
     double max_rise = std::max(difference, 0.0);
     double max_fall = std::min(difference, 0.0);
     // That neighbor was extrapolated, with caution. Fine cells beyond another face show the slope too.
+    const bool is_kernel_wall = face_data == FaceData::kWall && field_.boundary_kernels[axis];
     for (int face = 0; face < 2 * AxisCount; ++face) {
-      if (!has_fine_side(cell, axes_[face / 2], face % 2 == 1)) continue;
-      const std::array halves = average_fine_layer(first_child, component, axes_[face / 2], face % 2 == 1, 0, axis);
+      const int normal = axes_[face / 2];
+      const bool is_upper_face = face % 2 == 1;
+      const int depth = is_upper_face ? field_.owned_box.upper[normal] - 1 - cell[normal] : cell[normal];
+      if (coarse_.faces[normal][is_upper_face] != FaceData::kFine) continue;
+      if (depth > 0 && !(is_kernel_wall && normal != axis && depth < get_visible_depth(normal))) continue;
+      const std::array halves = average_fine_layer(first_child, component, normal, is_upper_face, 2 * depth, axis);
       const double fine_difference = 2 * (bounds.include_value(halves[is_upper]) - halves[!is_upper]);
       max_rise = std::max(max_rise, fine_difference);
       max_fall = std::min(max_fall, fine_difference);

@@ -15,7 +15,7 @@ enum class FaceData : std::uint8_t {
   kCoarse,        ///< Ghost cells in CoarsePatch::values.
   kFine,          ///< Cells in CoarsePatch::fine_values.
   kExtrapolated,  ///< The result of extrapolate_layer in CoarsePatch::values.
-  kWall,          ///< As kExtrapolated, and the field's wall function.
+  kWall,          ///< As kExtrapolated, and the field's wall condition.
 };
 
 /// By axis, then lower and upper.
@@ -29,6 +29,8 @@ struct CoarsePatch {
   PatchGeometry geometry;
   /// Set in a regrid, which conserves the weighted integral. See compute_rescaling_tolerance.
   std::optional<double> rescaling_tolerance;
+  /// Set in a regrid that has run boundary kernels: the patch with its ghost cells beyond walls.
+  std::optional<InputView> wall_values;
 };
 
 /// The coarse cells under the fine `box`. Indices along the face_axis stay as they are.

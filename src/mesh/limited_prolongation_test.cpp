@@ -1,6 +1,5 @@
 // The bounds and the accuracy of Prolongation::kLimited with volume weights, small patches, walls and twist-shifts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -94,7 +93,6 @@ TEST(LimitedProlongation, IsAccurateForAHalfSineInPatchesOfFourCells) {
   EXPECT_LT(std::ranges::max(refine_profile(create_wall_mesh(4), get_sine, {.wall = reflect_odd})[1]), 0.007);
 }
 
-// Expected failure: see journal/bugs/mesh/prolongation-ignored-wall.md.
 TEST(LimitedProlongation, UsesTheGhostValueOfABoundaryKernel) {
   const auto get_sine = [](const Point& point) { return std::sin(std::numbers::pi * point[1]); };
   const auto reflect_values = [](WallRegion& wall) {
@@ -103,7 +101,7 @@ TEST(LimitedProlongation, UsesTheGhostValueOfABoundaryKernel) {
   };
   const double max_error =
       std::ranges::max(refine_profile(create_wall_mesh(4), get_sine, {.halo_width = 1}, 1, reflect_values)[1]);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_error, 0.007), "max_error");
+  EXPECT_LT(max_error, 0.007);
 }
 
 TEST(LimitedProlongation, AmplifiesNoRoundingErrorAtAWall) {

@@ -1,6 +1,7 @@
 #include "mesh/refinement_source.h"
 
 #include "mesh/edge_extrapolation.h"
+#include "mesh/regrid_walls.h"
 #include "mesh/volume_weights.h"
 
 namespace nudge::mesh {
@@ -16,6 +17,11 @@ void RefinementSourceOperation::compile(Program& program) {
     spec.boundary_kernels = program.fields[field.index].boundary_kernels;
     spec.clamps_twist_shift = true;
     spec.fills_walls = false;
+  }
+  for (const Field field : padded_fields_) {
+    for (const Field source : wall_sources_.emplace_back(list_wall_sources(program, field))) {
+      program.fields[source.index].is_read_by_regrid = program.is_adaptive();
+    }
   }
   send_task_ = program.add_task_type("send_regrid_halos", [this](const PatchStage& stage, TaskContext& task) {
     get_exchange(stage).send_current_halos(task);
@@ -37,9 +43,12 @@ void RefinementSourceOperation::declare_tasks(const PatchStage& stage, StageBuil
   exchange.declare_sends(builder);
   if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return;
   builder.add_task(pad_task_, 0, TaskKind::kCommunication);
+  std::vector<Field> read_fields = padded_fields_;
   for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
-    builder.reads(get_current_block(padded_fields_[slot])).writes(stage.program.get_output_block(slot));
+    builder.writes(stage.program.get_output_block(slot));
+    for (const Field source : wall_sources_[slot]) add_handle(read_fields, source);
   }
+  for (const Field field : read_fields) builder.reads(get_current_block(field));
   exchange.declare_receives(builder);
 }
 
@@ -52,6 +61,9 @@ CoarsePatch RefinementSourceOperation::view_source(const PatchStage& stage, Fiel
   const FieldSpec& spec = specs_[field.index];
   const Box box = contains_handle(padded_fields_, field) ? spec.get_padded_box() : spec.owned_box;
   CoarsePatch coarse{.values = make_view(view_as<double>(block).data(), box), .geometry = stage.get_geometry()};
+  if (const auto wall_values = view_as<double>(block).subspan(spec.count_values(box)); !wall_values.empty()) {
+    coarse.wall_values = make_view(wall_values.data(), box);
+  }
   coarse.rescaling_tolerance = compute_rescaling_tolerance(spec, coarse.values);
   for (int face = 0; face < 2 * spec.dimension_count; ++face) {
     if (stage.program.topology.touches_wall(stage.get_location(), face / 2, face % 2 == 1)) {
@@ -71,9 +83,14 @@ void RefinementSourceOperation::pad_fields(const PatchStage& stage, TaskContext&
   for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
     const FieldSpec& spec = specs_[padded_fields_[slot].index];
     const Box padded_box = spec.get_padded_box();
-    const MutableBytes bytes = task.resize_block(stage.program.get_output_block(slot),
-                                                 spec.count_values(padded_box) * sizeof(double), Lifetime::kStep);
-    const OutputView padded = make_view(view_as<double>(bytes).data(), padded_box);
+    const std::optional<InputView> walls = touches_kernel_wall(stage, padded_fields_[slot])
+                                               ? evaluate_walls(stage, task, wall_sources_[slot], views[slot])
+                                               : std::nullopt;
+    const std::size_t value_count = spec.count_values(padded_box);
+    const std::span<double> values = view_as<double>(task.resize_block(
+        stage.program.get_output_block(slot), (walls ? 2 : 1) * value_count * sizeof(double), Lifetime::kStep));
+    if (walls) copy_values(spec, *walls, make_view(&values[value_count], padded_box), padded_box);
+    const OutputView padded = make_view(values.data(), padded_box);
     copy_values(spec, views[slot], padded, spec.owned_box);
     for (int axis = 0; axis < spec.dimension_count; ++axis) {
       for (const bool is_upper : {false, true}) {

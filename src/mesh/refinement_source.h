@@ -6,7 +6,7 @@
 
 namespace nudge::mesh {
 
-/// Leaves the padded fields in the output blocks.
+/// Leaves the padded fields in the output blocks, each followed by its CoarsePatch::wall_values if it has them.
 class RefinementSourceOperation final : public Operation {
  public:
   RefinementSourceOperation() : Operation("pad_refined_fields") {}
@@ -27,6 +27,7 @@ class RefinementSourceOperation final : public Operation {
 
   std::vector<FieldSpec> specs_;
   std::vector<Field> padded_fields_;
+  std::vector<std::vector<Field>> wall_sources_;  ///< The list_wall_sources of each padded field.
   TaskType send_task_ = 0;
   TaskType pad_task_ = 0;
 };

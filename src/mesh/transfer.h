@@ -23,6 +23,7 @@ struct FieldSpec : FieldOptions {
   Index level_shifts{1, 1, 1};                     ///< See Topology::get_level_shifts.
   std::array<BoundaryKernel, 3> boundary_kernels;  ///< By axis.
   std::vector<Field> boundary_inputs;
+  bool is_read_by_regrid = false;     ///< By a boundary kernel. Such a temporary field lives until the step ends.
   std::optional<BlockId> halo_block;  ///< The received halos in the order of the links. See halo_reuse.h.
   /// The cells that the flux corrections of this step have left inadmissible. A retry or a later kernel can repair
   /// them, so the step fails only if they would be stored.

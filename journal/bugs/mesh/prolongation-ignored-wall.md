@@ -18,8 +18,8 @@ and the slope along the wall would then add up to a negative child.
 The receiver of a halo calls the wall function, with the coarse cell's coordinates and size, so no message grew.
 
 **Limit.** A boundary kernel needs other fields and a whole face, which the receiver of a coarse halo lacks. Along an axis with one,
-the wall function is not used either, since the kernel may replace its values, and the extrapolation remains.
-`UsesTheGhostValueOfABoundaryKernel` shows that as an expected failure.
+the wall function is not used either, since the kernel may replace its values.
+[A later entry](prolongation-ignored-boundary-kernel.md) closes that case.
 
 **Tests.** `WallFunction.GivesTheCellAtAWallItsSlope` covers regrids and ghost cells for patches of 2, 4 and 8 cells: below 0.025, where the
 former library has 0.098. `IsAccurateForAHalfSineInPatchesOfFourCells` now states its wall condition, and passes.

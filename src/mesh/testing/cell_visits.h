@@ -36,6 +36,7 @@ struct RegriddedProfile {
       }
     });
     simulation.set_refinement_criterion(criterion);
+    if (configure) configure(simulation, field);
     simulation.add_kernel("visit", [&](Region& region) { visit_patch(region, field, visit); }).reads(field);
     const std::vector<StepSnapshot> steps = run_simulation(simulation, step_count);
     if (mesh.max_level > 0 && std::ranges::all_of(steps, [&](const StepSnapshot& step) {
@@ -51,6 +52,7 @@ struct RegriddedProfile {
   CellProfile profile;
   RefinementCriterion criterion = create_random_criterion(5);
   int step_count = 12;
+  std::function<void(SimulationBase&, Field)> configure;  ///< Optional. Its kernels precede the visit.
 
  private:
   void visit_patch(const Region& region, Field field, const std::function<void(const VisitedCell&)>& visit) const {

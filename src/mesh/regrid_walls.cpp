@@ -1,0 +1,70 @@
+#include "mesh/regrid_walls.h"
+
+#include "mesh/walls.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// Returns `field` with all its ghost cells, each of which repeats the nearest of the patch's `values`.
+OutputView pad_with_nearest_values(const FieldSpec& field, const InputView& values, std::vector<double>& storage) {
+  const OutputView padded = make_scratch_view(storage, field, field.get_padded_box());
+  field.get_padded_box().for_each_index([&](const Index& index) {
+    Index nearest{};
+    for (int axis = 0; axis < 3; ++axis) nearest[axis] = std::clamp(index[axis], 0, field.owned_box.upper[axis] - 1);
+    for (int component = 0; component < field.component_count; ++component) {
+      *padded.get_address(index, component) = *values.get_address(nearest, component);
+    }
+  });
+  return padded;
+}
+
+}  // namespace
+
+std::vector<Field> list_wall_sources(const Program& program, Field field) {
+  const auto is_set = [](const BoundaryKernel& kernel) { return kernel != nullptr; };
+  if (std::ranges::none_of(program.fields[field.index].boundary_kernels, is_set)) return {};
+  std::vector<Field> sources{field};
+  for (std::size_t slot = 0; slot < sources.size(); ++slot) {
+    for (const Field input : program.fields[sources[slot].index].boundary_inputs) {
+      if (input.index >= program.fields.size()) throw Error("set_boundary_kernel got an input of another simulation");
+      add_handle(sources, input);
+    }
+  }
+  return sources;
+}
+
+bool touches_kernel_wall(const PatchStage& stage, Field field) {
+  const FieldSpec& spec = stage.program.fields[field.index];
+  for (int face = 0; face < 2 * spec.dimension_count; ++face) {
+    if (spec.boundary_kernels[face / 2] &&
+        stage.program.topology.touches_wall(stage.get_location(), face / 2, face % 2 == 1)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<InputView> evaluate_walls(const PatchStage& stage, const TaskContext& task,
+                                        std::span<const Field> sources, const InputView& neighbors) {
+  thread_local std::array<std::vector<double>, kMaxFieldCount> buffers;
+  std::vector<PaddedField> padded_fields;
+  for (const Field source : sources) {
+    const FieldSpec& spec = stage.program.fields[source.index];
+    const ConstBytes block = task.read_block(get_current_block(source));
+    if (block.empty()) return std::nullopt;
+    if (spec.halo_width == 0) continue;
+    padded_fields.push_back(
+        {source, pad_with_nearest_values(spec, view_field(spec, block), buffers[padded_fields.size()])});
+  }
+  const FieldSpec& spec = stage.program.fields[sources.front().index];
+  const OutputView result = padded_fields.front().values;
+  for (int axis = 0; axis < spec.dimension_count; ++axis) {
+    for (const int layer : {-1, spec.owned_box.upper[axis]}) {
+      copy_values(spec, neighbors, result, get_layer(spec.owned_box, axis, layer));
+    }
+  }
+  fill_walls(stage, task, padded_fields, 0);
+  return make_input_view(result);
+}
+
+}  // namespace nudge::mesh
