@@ -22,6 +22,7 @@ field. `component_batches.cpp` selects the interpolation when the program is com
 |---|---|---|
 | consecutive line solves or sums | one batch, with shared slope factors | 2 |
 | multigrid | no slopes, and reduced conductances between siblings | 2 along axes that conduct, else 1 |
+| others whose coefficients are different components, or are rewritten between them | a limiter for each | 2 |
 | other line solves or sums; any with `is_admissible` | no slopes | 1 |
 | `Prolongation::kQuadratic` | linear; gives up the range | 2 |
 | `limits_components_separately` | a limiter for each; gives up the relations | 2 |
@@ -73,10 +74,11 @@ without slopes. The batch makes one round trip instead of three.
 
 - A shared factor flattens all components where one has a smooth extremum that is constant along the lines. There the error is of first
   order (4.7e-3, 2.3e-3), in the mean still of second (8.5e-5, 2.1e-5).
-- Solves with a kernel between them that reads the field are of first order, with 100 times the error of d32fc89 in the table above, even
-  if their components are unrelated, such as two temperatures. The first solve cannot know whether the second will have its coefficients.
-  Separate limiters would be more accurate for them, but would silently break the sum of fractions. The default keeps the exact
-  properties, and its error converges; `limits_components_separately` declares the components unrelated.
+- Solves with the same coefficient fields and a kernel between them that reads the result field are of first order, with 100 times the
+  error of d32fc89 in the table above. The default keeps the exact properties, and its error converges; `limits_components_separately`
+  declares the components unrelated. At first that applied to any coefficients. A model tester pointed out that it hit the usual program for
+  two temperatures, which computes a conductivity before each solve. Different equations keep no relation anyway, so those now have their
+  own limiters. Numbers as coefficients are functions of the global state, so they cannot be compared and count as equal.
 - A loop over components that solves along x and then y forms no batches. A loop over axes around a loop over components does.
 - Multigrid keeps the relations to its tolerance, not to rounding.
 - Components that kernels copy through a field of one component look unrelated, and are limited separately.

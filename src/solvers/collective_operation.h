@@ -98,6 +98,8 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] static std::vector<Batch> list_batches(const Program& program);
   /// True if `other` may be the same operation on another component, whose linear relations to this one must be kept.
   [[nodiscard]] bool is_related_to(const Program& program, const CollectiveOperation& other) const;
+  /// True if both take their coefficients from the same components, which no kernel between them writes.
+  [[nodiscard]] bool shares_coefficients_with(const Program& program, const CollectiveOperation& other) const;
   [[nodiscard]] bool can_join_batch(const Program& program, const Batch& batch) const;
   void check_component(const Program& program, std::string_view role, FieldComponent values,
                        std::optional<int> face_axis) const;

@@ -39,6 +39,25 @@ bool CollectiveOperation::is_related_to(const Program& program, const Collective
   return are_related(result_, other.result_) || (source_ && other.source_ && are_related(*source_, *other.source_));
 }
 
+bool CollectiveOperation::shares_coefficients_with(const Program& program, const CollectiveOperation& other) const {
+  const auto list_coefficients = [](const CollectiveOperation& operation) {
+    std::multiset<std::pair<int, int>> coefficients;
+    for (const FieldComponent operand : operation.operands_)
+      coefficients.emplace(operand.field.index, operand.component);
+    if (const auto& source = operation.source_) coefficients.extract({source->field.index, source->component});
+    return coefficients;
+  };
+  const auto coefficients = list_coefficients(*this);
+  for (int between = std::min(index, other.index) + 1; between < std::max(index, other.index); ++between) {
+    const auto* kernel = dynamic_cast<const KernelOperation*>(program.operations[between].get());
+    if (kernel == nullptr) continue;
+    for (const Field field : kernel->accesses.written_fields) {
+      if (std::ranges::count(coefficients, field.index, &std::pair<int, int>::first) > 0) return false;
+    }
+  }
+  return coefficients == list_coefficients(other);
+}
+
 bool CollectiveOperation::can_join_batch(const Program& program, const Batch& batch) const {
   return std::ranges::all_of(batch, [&](const CollectiveOperation* member) {
     const auto is_its_result = [&](FieldComponent values) {
@@ -94,7 +113,14 @@ LevelInterpolation CollectiveOperation::select_interpolation(const Program& prog
   const auto components = list_components(own_batch);
   if (!supports_batches || spec.is_admissible ||
       std::ranges::any_of(batches, [&](const Batch& batch) { return list_components(batch) != components; })) {
-    return LevelInterpolation::kConstant;
+    // Different equations keep no linear relation on one level either, so nothing is gained for the lost order.
+    const auto has_same_equations = [&](const Batch& batch) {
+      return std::ranges::any_of(batch, [&](const CollectiveOperation* member) {
+        return is_related_to(program, *member) && shares_coefficients_with(program, *member);
+      });
+    };
+    return spec.is_admissible || std::ranges::any_of(batches, has_same_equations) ? LevelInterpolation::kConstant
+                                                                                  : LevelInterpolation::kLimited;
   }
   batch_ = own_batch;
   return LevelInterpolation::kShared;

@@ -212,6 +212,33 @@ TEST(SolvedComponentOrder, IsTwoForOtherLineSolvesAndSumsWithoutTheRangeOrTheRel
   }
 }
 
+/// Conducts two temperatures, each with a conductivity that a kernel computes from their field just before.
+double measure_temperature_error(int patch_cells, bool reuses_conductivity_field) {
+  const PointFunction get_mode = [](const Point& point) { return std::cos(kTwoPi * point[0]); };
+  TestMesh mesh(2, {.root_patches = {4, 4}, .patch_cells = patch_cells, .max_level = 1, .boundaries = kAllWalls});
+  const Field temperatures = mesh.add_field(get_zero, {.component_count = 2});
+  const Field source = mesh.add_field(get_mode);
+  const std::array conductivities{mesh.add_field(get_zero), mesh.add_field(get_zero)};
+  for (int component = 0; component < 2; ++component) {
+    const Field conductivity = conductivities[reuses_conductivity_field ? 0 : component];
+    const auto compute_conductivity = [=](Region& region) {
+      region.for_each_cell([&, input = region.read(temperatures), output = region.write(conductivity)](
+                               const Index& cell) { output(cell) = 0.1 + std::pow(input(cell, component), 2); });
+    };
+    mesh.simulation.add_kernel("conductivity", compute_conductivity).reads(temperatures).writes(conductivity);
+    mesh.simulation.add_elliptic_solve("conduct", {{temperatures, component}, source, 1.0, {conductivity}, {1}});
+  }
+  mesh.run_steps();
+  return mesh.measure_max_error(temperatures, get_mode);
+}
+
+TEST(SolvedComponentOrder, IsTwoForComponentsWithDifferentCoefficients) {
+  for (const bool reuses_field : {false, true}) {
+    EXPECT_GT(std::log2(measure_temperature_error(16, reuses_field) / measure_temperature_error(32, reuses_field)),
+              1.8);
+  }
+}
+
 const MeshOptions kBatchMesh{.root_patches = {2, 2}, .patch_cells = 8, .max_level = 1, .boundaries = kAllWalls};
 
 void expect_second_component(const TestMesh& mesh, Field field, double expected) {
