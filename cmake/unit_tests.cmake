@@ -36,6 +36,8 @@ nudge_add_test(disk_fault_campaign fault_campaign ARGUMENTS --disk-faults --seed
 nudge_add_test(turnover_campaign fault_campaign ARGUMENTS --turnover --seeds 60 --timeout 600)
 nudge_add_test(paused_stop_campaign fault_campaign ARGUMENTS --paused-stop --seeds 200 --timeout 600)
 nudge_add_test(outage_during_speculative_contributions fault_campaign ARGUMENTS --paused-stop --first-seed 11934 --seeds 1)
+nudge_add_test(failed_stop_record fault_campaign ARGUMENTS --paused-stop --first-seed 20426 --seeds 1)
+nudge_add_test(paused_stop_at_first_commit fault_campaign ARGUMENTS --paused-stop --first-seed 20780 --seeds 1)
 
 add_executable(crashing_application tests/crashing_application.cpp)
 target_link_libraries(crashing_application PRIVATE nudge)

@@ -93,7 +93,9 @@ produced one. The scenario now kills the victims at the event at which a survivo
 
 Without a planted fault, 1 of 3,800 seeds failed. Seed 11934 showed that I had limited the speculative contributions to 10 attempts, to spare a node the
 wait for steps that may not exist. An outage outlasted them, and a voter's last step stayed incomplete. They are now retried as long as any other
-write.
+write. The next 2,500 seeds found two more faults of mine. In seed 20426 a node whose stop record had failed went on to publish a step, which the others
+took for another job's. A node now publishes only once it has listed its own record. In seed 20780 nodes without any commit skipped the archive, although a voter
+had logged the first one. After those fixes, 3,000 new seeds passed.
 
 The simulated disk had treated an exclusive create as a replacement, and now refuses an existing file.
 

@@ -32,9 +32,7 @@ void StoppedArchiver::start(std::function<void(const StoppedArchiveResult&)> cal
 void StoppedArchiver::begin_attempt() {
   attempt_ = {};
   source_.clear_read_error();
-  const ArchiveSourceState state = source_.get_state();
-  // The run has no step of its own.
-  if (state.committed_step == state.retention.origin_step) return finish_attempt();
+  if (!needs_archive()) return finish_attempt();
   std::deque<Job>& jobs = attempt_.jobs;
   jobs.push_back({.run = [this] { source_.validate_directory([this] { finish_job(); }); }, .is_precondition = true});
   if (!nodes_.has_all_disks) {
@@ -43,6 +41,14 @@ void StoppedArchiver::begin_attempt() {
   }
   jobs.push_back({.run = [this] { plan_jobs(); }, .is_precondition = true});
   run_next_job();
+}
+
+bool StoppedArchiver::needs_archive() const {
+  const ArchiveSourceState state = source_.get_state();
+  if (state.committed_step != state.retention.origin_step) return true;
+  // Before the run's first commit there may be consumers, or another node may have logged that commit.
+  return parse_archive_state(state.variables).is_claimed &&
+         (!nodes_.has_all_disks || !list_logged_positions(state.variables).empty());
 }
 
 void StoppedArchiver::run_next_job() {
@@ -100,6 +106,7 @@ void StoppedArchiver::finish_attempt() {
 void StoppedArchiver::write_own_record() {
   const StopRecordFile file = encode_stop_record(nodes_.run.run_id, source_.create_own_record());
   const std::string name = fmt::format("{}/{}", kStopRecordDirectory, file.name);
+  attempt_.own_record_name = file.name;
   const auto on_written = [this, name](std::error_code error) {
     error ? fail_job({describe_write_error(name, error)}) : finish_job();
   };
@@ -136,7 +143,13 @@ void StoppedArchiver::read_new_records() {
       });
 }
 
+bool StoppedArchiver::is_announced() const {
+  return nodes_.has_all_disks || merged_names_.contains(attempt_.own_record_name);
+}
+
 void StoppedArchiver::plan_jobs() {
+  if (!is_announced() && attempt_.speculative_error.empty())
+    attempt_.speculative_error = "the listing lacks this node's stop record";
   attempt_.has_new_record = false;
   kept_steps_ = source_.list_kept_steps();
   find_newest_step(archive_, [this](const NewestStepListing& listing) {
@@ -188,6 +201,12 @@ void StoppedArchiver::write_consumers() {
 }
 
 void StoppedArchiver::store_step(Step step) {
+  // The other nodes would take a step that no record explains for that of another job, and contribute nothing more.
+  if (!is_announced()) {
+    return writer_.inspect_step(step, InspectionDepth::kSizes, [this](const std::string& defect) {
+      defect.empty() ? finish_job() : fail_job({attempt_.speculative_error});
+    });
+  }
   writer_.store_step(step, kept_steps_, InspectionDepth::kSizes, [this, step](bool is_written) {
     if (is_written) written_steps_.insert(step);
     finish_job();
@@ -211,7 +230,7 @@ void StoppedArchiver::contribute_possible_end_steps() {
 void StoppedArchiver::write_outcome() {
   find_newest_step(archive_, [this](const NewestStepListing& listing) {
     if (!listing.error.empty()) return fail_job({listing.error});
-    if (listing.step != source_.get_status().committed_step) return finish_job();
+    if (listing.step == Step{} || listing.step != source_.get_status().committed_step) return finish_job();
     writer_.write_outcome(source_.get_status(), [this] { finish_job(); });
   });
 }

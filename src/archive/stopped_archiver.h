@@ -45,6 +45,7 @@ class StoppedArchiver {
     std::deque<Job> jobs;  ///< The first one is running.
     std::optional<ArchiveError> error;
     std::string speculative_error;
+    std::string own_record_name;
     bool has_incomplete_step = false;
     bool has_new_record = false;
   };
@@ -65,6 +66,9 @@ class StoppedArchiver {
   void write_outcome();
 
   void add_jobs();
+  [[nodiscard]] bool needs_archive() const;
+  /// True if no other node archives, or if those that do can find the stop record of this one.
+  [[nodiscard]] bool is_announced() const;
   /// True if the cluster has completed the archive, and its nodes may have written later positions than the log has.
   [[nodiscard]] bool has_cluster_completed() const;
 

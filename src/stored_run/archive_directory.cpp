@@ -71,10 +71,10 @@ StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_
                                            std::optional<TimePoint> time_limit,
                                            const std::function<bool()>& may_retry) {
   const StoredCluster stored({data_directory});
-  if (!stored.has_run() || stored.get_run().committed_step == Step{}) return {};
+  if (!stored.has_run()) return {};
   const StoredRun& run = stored.get_run();
-  if (run_status && !run.is_finished && !run.is_failed && run.committed_step < run.settings.final_step)
-    mark_last_step(data_directory, run.committed_step);
+  const bool has_logged_end = run.is_finished || run.is_failed || run.committed_step >= run.settings.final_step;
+  if (run_status && !has_logged_end && run.committed_step != Step{}) mark_last_step(data_directory, run.committed_step);
   EventLoop loop;
   const Duration timeout = limit_timeout(kArchiveTimeout, loop.get_time(), time_limit);
   // Opened as shared directories, whose blocking reads time out.
