@@ -104,7 +104,8 @@ struct AxisSum {
 };
 
 /// For a kernel without interior tasks. Sets each cell of `result` to the value of `source` at shift.distance further
-/// along shift.axis, over which the patch must be one period. The interpolation is that of a Connection.
+/// along shift.axis, over which the patch must be one period. The interpolation is that of a Connection. It keeps
+/// the is_admissible of `source`, and that of `result` if that has one component or the same components as `source`.
 void shift_along_axis(Region& region, FieldComponent source, FieldComponent result, const TwistShift& shift);
 
 }  // namespace nudge::mesh

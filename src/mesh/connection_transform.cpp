@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "mesh/periodic_shift.h"
+#include "mesh/region.h"
 #include "nudge/mesh_solvers.h"
 
 namespace nudge::mesh {
@@ -31,6 +32,24 @@ double compute_distance_in_cells(const TwistShift& twist, const PatchGeometry& g
       fmt::format("the distance of a twist_shift is {} at ({}), but must be finite", distance, fmt::join(point, ", ")));
 }
 
+/// The components that shift_along_axis interpolates together, and their test. That is one component, or all of
+/// `source` if a test needs them, so that the calls for its components lower the order at the same cells.
+FieldSpec create_shifted_spec(const FieldSpec& source, const FieldSpec& result, int source_component,
+                              int result_component) {
+  const bool is_result_scalar = result.component_count == 1;
+  const bool tests_result =
+      result.is_admissible &&
+      (is_result_scalar || (result.component_count == source.component_count && result_component == source_component));
+  FieldSpec spec;
+  if (!source.is_admissible && !tests_result) return spec;
+  spec.component_count = source.component_count;
+  spec.is_admissible = [=, &source, &result](std::span<const double> values) {
+    return (!source.is_admissible || source.is_admissible(values)) &&
+           (!tests_result || result.is_admissible(is_result_scalar ? values.subspan(source_component, 1) : values));
+  };
+  return spec;
+}
+
 }  // namespace
 
 void shift_along_axis(Region& region, FieldComponent source, FieldComponent result, const TwistShift& shift) {
@@ -49,9 +68,23 @@ void shift_along_axis(Region& region, FieldComponent source, FieldComponent resu
     throw Error("shift_along_axis needs the whole patch; call it in an add_kernel with set_interior_task_count(0)");
   }
   region.for_each_cell([&](const Index& cell) { output(cell, result.component) = input(cell, source.component); });
+  const auto& patch = dynamic_cast<const PatchRegion&>(region);
+  const FieldSpec spec = create_shifted_spec(patch.get_field_spec(source.field), patch.get_field_spec(result.field),
+                                             source.component, result.component);
+  const int cell_count = cells.upper[shift.axis];
+  std::vector<double> components(spec.component_count > 1 ? spec.component_count * cell_count : 0);
   get_layer(cells, shift.axis, 0).for_each_index([&](const Index& start) {
-    shift_periodic_line({&output(start, result.component), output.strides[shift.axis], cells.upper[shift.axis]},
-                        compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start)));
+    const double distance = compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start));
+    const PeriodicLine target{&output(start, result.component), output.strides[shift.axis], cell_count};
+    if (components.empty()) return shift_field_line(spec, target, distance);
+    const PeriodicLine line{components.data(), 1, cell_count, cell_count};
+    for (int component = 0; component < spec.component_count; ++component) {
+      for (int cell = 0; cell < cell_count; ++cell) {
+        line.get_value(cell, component) = *input.get_address(shift_index(start, shift.axis, cell), component);
+      }
+    }
+    shift_field_line(spec, line, distance);
+    for (int cell = 0; cell < cell_count; ++cell) target.get_value(cell, 0) = line.get_value(cell, source.component);
   });
 }
 

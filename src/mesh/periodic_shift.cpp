@@ -114,10 +114,6 @@ class LineInterpolator {
 
 }  // namespace
 
-void shift_periodic_line(const PeriodicLine& line, double distance) {
-  LineInterpolator(line, 1, distance).write_cubic_values();
-}
-
 void shift_field_line(const FieldSpec& field, const PeriodicLine& line, double distance) {
   const LineInterpolator interpolator(line, field.component_count, distance);
   interpolator.write_cubic_values();

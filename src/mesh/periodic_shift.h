@@ -16,12 +16,9 @@ struct PeriodicLine {
   std::ptrdiff_t component_stride = 0;
 };
 
-/// Replaces value i of component 0 by the cubic interpolant at i + `distance`, which conserves the line's sum.
-void shift_periodic_line(const PeriodicLine& line, double distance);
-
-/// As shift_periodic_line, for all components of `field`. Around cells that its is_admissible rejects, the
-/// interpolation is linear and still conservative. With clamps_twist_shift, each result lies between the two nearest
-/// values instead. Both limits treat all components alike.
+/// Replaces value i of each component of `field` by the cubic interpolant at i + `distance`, which conserves the line's
+/// sum. Around cells that its is_admissible rejects, the interpolation is linear and still conservative. With
+/// clamps_twist_shift, each result lies between the two nearest values instead. Both limits treat all components alike.
 void shift_field_line(const FieldSpec& field, const PeriodicLine& line, double distance);
 
 }  // namespace nudge::mesh

@@ -40,6 +40,8 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
   [[nodiscard]] double get_substep_start() const final;
   [[nodiscard]] const double* read_array(Field field) const final;
   [[nodiscard]] double* write_array(Field field) final;
+  /// `field` must have passed read or write.
+  [[nodiscard]] const FieldSpec& get_field_spec(Field field) const { return get_stage().program.fields[field.index]; }
   /// True if read_array had to copy a field, which ArrayLayout::kDense would have avoided.
   [[nodiscard]] bool has_copied_array() const { return has_copied_array_; }
 

@@ -32,5 +32,10 @@ all components, so that their relations hold.
 
 Restriction and the midpoint of a subcycle are averages, which a convex admissible set contains.
 
+`shift_along_axis` had stayed cubic, and gave the same negative values. It now uses the same function. It shifts one component, while the test
+needs a whole cell, and the other components of its output may not be written yet. So it shifts all components of the source in a buffer and keeps
+one. The calls for the components of a field then lower the order at the same faces. Fields without a test take the former path.
+The result's test is skipped if its cell cannot be formed from the source. See `ShiftAlongAxis.*`.
+
 **Tests.** `FluxCorrection.KeepsCellsAdmissibleAndConserves` has 120 random meshes with both bounds, and
 `TwistShift.GivesAdmissibleGhostCellsWithTheSameSum` one line. Both fail with the former library.
