@@ -23,3 +23,14 @@ the wall function is not used either, since the kernel may replace its values.
 
 **Tests.** `WallFunction.GivesTheCellAtAWallItsSlope` covers regrids and ghost cells for patches of 2, 4 and 8 cells: below 0.025, where the
 former library has 0.098. `IsAccurateForAHalfSineInPatchesOfFourCells` now states its wall condition, and passes.
+
+**The order is unchanged.** Seed 236 of `RandomTransport.ConvergesToAManufacturedSolution` reduces its error by only 2.85 from the first
+resolution to the second, which suggested that the changes between levels had lost an order. They have not. Mean errors, with stage fields that state all their options:
+
+| resolution | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| d32fc89 | 5.625e-6 | 1.970e-6 | 2.007e-7 | 1.475e-8 |
+| now | 5.618e-6 | 1.972e-6 | 2.007e-7 | 1.470e-8 |
+
+In both versions it is the only one of 400 seeds below 3. At resolution 2, the error is more than 5% smaller than before for 40 seeds, down to a factor
+of 0.38, and more than 5% larger for one. That is seed 235, by a factor of 1.28 at resolutions 1, 2 and 4.

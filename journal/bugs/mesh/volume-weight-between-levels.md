@@ -25,6 +25,8 @@ limiter read neighbours that a halo message does not have. Flux corrections and 
 **Cost.** `reference` of the cylinder example, 10 steps: 120.8 to 125.9 million instructions. The edge example, 6 steps: 967 to
 987 million, including the common limiter. The old figures are of a unity build, and the new ones are not.
 
-**Not changed.** A plotfile has no access to the function, so its cells under a finer level hold plain averages.
+**Not changed.** A plotfile's cells under a finer level hold plain averages. The exporter reads stored steps without the program, so it has
+no access to the function. The file also declares Cartesian coordinates, so its readers integrate with plain cell volumes, and only plain averages
+give them the same integral on every level. The cells of the run itself are exact; only `--level` replaces some by averages.
 
 **Tests.** `VolumeWeight.*` in `level_transfer_test.cpp`. All but `KeepsAConstantFieldIfItIsACellMean` fail with the former library.
