@@ -49,8 +49,10 @@ inline thread_local constinit LoopState loop_state;
 inline thread_local constinit double* discarded_row = nullptr;
 
 // The index is passed as scalars: packing it into registers stalls callers that have just stored its elements.
-// A rule does not change while its view is valid, so the result depends on the arguments alone.
-[[nodiscard, gnu::const]] bool is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept;
+// A rule does not change while its view is valid, so the result depends on the arguments alone. The call also tells the
+// output check that `output_component` was accessed, for which one of several equal calls suffices.
+[[nodiscard, gnu::const]] bool is_index_valid(const AccessRule* rule, int i, int j, int k,
+                                              int output_component) noexcept;
 [[noreturn]] void throw_index_error(const AccessRule* rule, int i, int j, int k, int component);
 
 struct IndexRange {
@@ -109,9 +111,9 @@ struct IndexLimits {
     return (invalid.distances & (get_distance_bit(0, di) | get_distance_bit(1, dj) | get_distance_bit(2, dk))) |
            (invalid.directions & get_direction_bit(di, dj, dk));
   }
-  [[nodiscard, gnu::always_inline]] bool allows_index(int i, int j, int k, bool is_output) const {
+  [[nodiscard, gnu::always_inline]] bool allows_index(int i, int j, int k, int component, bool is_output) const {
     return (included.contains_index(i, j, k) && !(is_output && excluded.contains_index(i, j, k))) ||
-           is_index_valid(rule, i, j, k);
+           is_index_valid(rule, i, j, k, is_output ? component : 0);
   }
 
   IndexRanges included{kAllIndices, kAllIndices, kAllIndices};

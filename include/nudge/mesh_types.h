@@ -112,7 +112,7 @@ struct ArrayView {
       if (violations == 0) [[likely]]
         return origin[get_offset(i, j, k, component)];
     }
-    if (bad_component_mask != 0 || !limits.allows_index(i, j, k, kIsOutput)) {
+    if (bad_component_mask != 0 || !limits.allows_index(i, j, k, component, kIsOutput)) {
       detail::throw_index_error(limits.rule, i, j, k, component);
     }
 #endif

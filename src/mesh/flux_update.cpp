@@ -203,6 +203,7 @@ class FluxUpdate final : public KernelOperation {
         for (int axis = 0; axis < std::ssize(fluxes_); ++axis) {
           check_written_fluxes(stage, fluxes_[axis], get_tile_faces(tile, axis), face_loop_axes[axis],
                                [&](std::span<const MutableBytes> flux) {
+                                 if (OutputAccessObserver::is_active()) region.set_speculative(false);
                                  call_flux_function(region, tile, axis, view_as<double>(flux[0]).data());
                                });
         }

@@ -12,6 +12,12 @@
 namespace nudge::mesh {
 namespace {
 
+thread_local constinit const OutputAccessObserver::Callback* output_access_callback = nullptr;
+
+[[gnu::cold, gnu::noinline]] void report_output_access(const AccessRule& rule, int i, int j, int k, int component) {
+  (*output_access_callback)(*rule.field, {i, j, k}, component);
+}
+
 /// By axis, how far `index` lies outside `box`. In 64 bits, because the index may have any value.
 std::array<std::int64_t, 3> get_distances(const Box& box, const Index& index) {
   const auto get_distance = [&](int axis) {
@@ -109,6 +115,12 @@ bool AccessRule::allows_index(const Index& index) const {
 }
 
 detail::IndexLimits AccessRule::get_limits() const {
+  if (is_output && OutputAccessObserver::is_active()) {
+    // No index passes the inline tests, so each access calls is_index_valid.
+    detail::IndexLimits limits{.included = {}, .rule = this};
+    std::ranges::fill(limits.invalid_offsets, detail::OffsetSet{~0ULL, ~0ULL});
+    return limits;
+  }
   detail::IndexLimits limits{.included = convert_to_ranges(get_included_box(*this)),
                              .excluded = convert_to_ranges(get_excluded_box(*this)),
                              .rule = this};
@@ -129,6 +141,14 @@ std::string AccessRule::describe_violation(const Index& index, int component) co
   return fmt::format("field '{}' is {} at index ({}): {}", field->name, access, fmt::join(index, ", "),
                      describe_cause(*this, index));
 }
+
+OutputAccessObserver::OutputAccessObserver(Callback callback) : callback_(std::move(callback)) {
+  output_access_callback = &callback_;
+}
+
+OutputAccessObserver::~OutputAccessObserver() { output_access_callback = nullptr; }
+
+bool OutputAccessObserver::is_active() { return output_access_callback != nullptr; }
 
 InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<double[]>& storage) {
   const double* first = view.get_address(box.lower);
@@ -164,8 +184,11 @@ void SpeculationControl::run_kernel(const std::function<void(bool is_speculative
   function(false);
 }
 
-[[gnu::flatten]] bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k) noexcept {
-  return rule != nullptr && rule->allows_index({i, j, k});
+[[gnu::flatten]] bool detail::is_index_valid(const AccessRule* rule, int i, int j, int k,
+                                             int output_component) noexcept {
+  if (rule == nullptr || !rule->allows_index({i, j, k})) return false;
+  if (rule->is_output && OutputAccessObserver::is_active()) report_output_access(*rule, i, j, k, output_component);
+  return true;
 }
 
 void detail::throw_index_error(const AccessRule* rule, int i, int j, int k, int component) {

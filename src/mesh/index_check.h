@@ -26,6 +26,23 @@ struct AccessRule {
   bool is_interior_task = false;
 };
 
+/// While it exists, the output views that this thread creates report each valid access outside a speculative loop.
+class OutputAccessObserver {
+ public:
+  /// Must not throw.
+  using Callback = std::function<void(const FieldSpec& field, const Index& index, int component)>;
+
+  explicit OutputAccessObserver(Callback callback);
+  OutputAccessObserver(const OutputAccessObserver&) = delete;
+  OutputAccessObserver& operator=(const OutputAccessObserver&) = delete;
+  ~OutputAccessObserver();
+
+  [[nodiscard]] static bool is_active();
+
+ private:
+  Callback callback_;
+};
+
 /// Copies `box` of `view` to `storage`, with the same strides and alignment, and with margins that contain every read
 /// of a speculative loop.
 [[nodiscard]] InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<double[]>& storage);

@@ -309,7 +309,10 @@ void KernelOperation::check_outputs(const PatchStage& stage, TaskContext& task, 
                                     const RegionReplay& replay_region) const {
   check_written_cells(stage, shape, outputs, write_requirements_, face_loop_axes,
                       [&](std::span<const MutableBytes> marked_outputs) {
-                        replay_region(marked_outputs, [&](TaskRegion& region) { update_region(stage, task, region); });
+                        replay_region(marked_outputs, [&](TaskRegion& region) {
+                          if (OutputAccessObserver::is_active()) region.set_speculative(false);
+                          update_region(stage, task, region);
+                        });
                       });
 }
 

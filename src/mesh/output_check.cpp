@@ -10,6 +10,7 @@
 #include <pmmintrin.h>
 #endif
 
+#include "mesh/index_check.h"
 #include "mesh/state_checks.h"
 #include "nudge/audit.h"
 
@@ -61,15 +62,18 @@ struct ComponentMarkers {
 
 /// The part of one output array that a task is responsible for.
 struct CheckedOutput {
+  [[nodiscard]] std::size_t get_offset(const Index& index, int component) const {
+    std::size_t offset = component;
+    for (const int axis : {2, 1, 0}) offset = offset * array_box.get_extent(axis) + index[axis] - array_box.lower[axis];
+    return offset;
+  }
+
   /// Calls function(first_index, offset, size) for each row of `component`.
   template <typename Function>
   void for_each_row(int component, const Function& function) const {
     for (const Box& box : boxes) {
       get_layer(box, 0, box.lower[0]).for_each_index([&](const Index& first) {
-        std::size_t offset = component;
-        for (const int axis : {2, 1, 0})
-          offset = offset * array_box.get_extent(axis) + first[axis] - array_box.lower[axis];
-        function(first, offset, static_cast<std::size_t>(box.get_extent(0)));
+        function(first, get_offset(first, component), static_cast<std::size_t>(box.get_extent(0)));
       });
     }
   }
@@ -146,6 +150,18 @@ bool run_on_markers(std::span<CheckedOutput> outputs, const OutputWriter& write_
   return has_completed_run;
 }
 
+/// Runs `write_outputs` on zeros, and removes the markers of the values that it accesses through a view. Such a value
+/// may have been assigned to itself, which leaves no trace in memory, and which the compiler may omit.
+void unmark_accessed_values(std::span<CheckedOutput> outputs, const OutputWriter& write_outputs) {
+  std::vector<CheckedOutput> zeroed_outputs(outputs.begin(), outputs.end());
+  for (CheckedOutput& output : zeroed_outputs) std::ranges::fill(output.marked_values, 0);
+  const OutputAccessObserver observer([&](const FieldSpec& field, const Index& index, int component) {
+    const auto output = std::ranges::find(outputs, &field, &CheckedOutput::field);
+    if (output != outputs.end()) output->marked_values[output->get_offset(index, component)] = 0;
+  });
+  try_run(zeroed_outputs, Marker{0}, write_outputs);
+}
+
 /// The indices of `field` for which is_in_shape holds.
 std::vector<Box> list_shape_boxes(const FieldSpec& field, const RegionShape& shape) {
   std::vector<Box> boxes(shape.boxes.begin(), shape.boxes.end());
@@ -214,18 +230,27 @@ void check_written_cells(const PatchStage& stage, const RegionShape& shape, std:
     checked_outputs.push_back(std::move(output));
   }
   if (!needs_run) return;
+  const auto has_omission = [&](std::uint64_t marker) {
+    return std::ranges::any_of(checked_outputs,
+                               [&](const CheckedOutput& output) { return output.find_omission(marker).has_value(); });
+  };
   const auto needs_next = [&](std::uint64_t marker) {
     for (const CheckedOutput& output : checked_outputs) {
       if (checks_outside) check_outside_of_shape(stage, shape, output, marker);
     }
-    const auto has_omission = [&](const CheckedOutput& output) { return output.find_omission(marker).has_value(); };
-    return checks_outside || std::ranges::any_of(checked_outputs, has_omission);
+    return checks_outside || has_omission(marker);
   };
-  if (!run_on_markers(checked_outputs, run_kernel, needs_next)) return;
-  for (const CheckedOutput& output : checked_outputs) {
+  if (!run_on_markers(checked_outputs, run_kernel, needs_next) || !has_omission(kMarkers.back().bits)) return;
+  const auto throw_for_omission = [&](const CheckedOutput& output) {
     if (const auto position = output.find_omission(kMarkers.back().bits))
       throw_unwritten_value(stage, *output.field, position->index, position->component);
+  };
+  // An access can also be an omission, as in `double& value = output(cell); if (condition) value = 1;`.
+  for (const CheckedOutput& output : checked_outputs) {
+    if (is_check_mode() && output.field->lifetime == Lifetime::kPersistent) throw_for_omission(output);
   }
+  unmark_accessed_values(checked_outputs, run_kernel);
+  std::ranges::for_each(checked_outputs, throw_for_omission);
 }
 
 void check_written_fluxes(const PatchStage& stage, const FieldSpec& flux, const Box& faces, bool has_face_loop,
@@ -241,7 +266,10 @@ void check_written_fluxes(const PatchStage& stage, const FieldSpec& flux, const 
   CheckedOutput output{&flux, faces, {checked_faces}, WriteRequirement::kWholeComponents};
   const auto has_omission = [&](std::uint64_t marker) { return output.find_omission(marker).has_value(); };
   if (!run_on_markers({&output, 1}, compute_flux, has_omission)) return;
-  const auto [index, component] = output.find_omission(kMarkers.back().bits).value();
+  unmark_accessed_values({&output, 1}, compute_flux);
+  const std::optional<ValuePosition> omission = output.find_omission(kMarkers.back().bits);
+  if (!omission) return;
+  const auto [index, component] = *omission;
   throw Error(
       fmt::format("flux update '{}' wrote the flux along axis {} only in part, so it became zero at {}; loop with "
                   "for_each_face(axis, ...), and set every face, also those whose flux is 0",
@@ -274,7 +302,7 @@ void check_initial_faces(const PatchStage& stage, const FieldSpec& field, ConstB
 void throw_unwritten_value(const PatchStage& stage, const FieldSpec& field, const Index& index, int component) {
   throw Error(
       fmt::format("kernel '{}' wrote field '{}' only in part, so it became zero at {}; write every value{}: copy from "
-                  "read those that do not change, and assign 0 where that is intended",
+                  "read those that do not change, and assign 0 where that is intended, such as in a first loop",
                   stage.get_operation().name, field.name, describe_index(stage, field, index, component),
                   field.face_axis ? ", with for_each_face" : ""));
 }

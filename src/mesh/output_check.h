@@ -35,7 +35,8 @@ enum class WriteRequirement : std::uint8_t {
 /// Zeros are acceptable only in a temporary field in which they replace no other values.
 [[nodiscard]] WriteRequirement find_write_requirement(const Program& program, const Operation& kernel, Field field);
 
-/// Calls user code with the given arrays in place of its outputs, and discards its other effects.
+/// Calls user code with the given arrays in place of its outputs, and discards its other effects. Its loops must not
+/// be speculative while an OutputAccessObserver is active.
 using OutputWriter = std::function<void(std::span<const MutableBytes> outputs)>;
 
 /// Throws Error for a value of `shape` that the current kernel must write but does not. In check mode, also for a value

@@ -121,6 +121,45 @@ TEST_F(OutputCheck, AcceptsARunningMaximumOrMinimumFromZero) {
   EXPECT_EQ(get_error(), "");
 }
 
+/// Its loop is inlined, so that the compiler can vectorize it, and omit the stores that change nothing.
+KernelFunction create_self_assigning_kernel(Field field, int component_count) {
+  return [=](Region& region) {
+    const OutputView output = region.write(field);
+    for (int component = 0; component < component_count; ++component) {
+      region.for_each_cell(
+          [&](const Index& cell) { output(cell, component) = cell[0] > 4 ? 1 : output(cell, component); });
+    }
+  };
+}
+
+TEST_F(OutputCheck, AcceptsAValueThatIsAssignedToItself) {
+  const Field pair = simulation.add_field("pair", {.component_count = 2});
+  simulation.add_kernel("single", create_self_assigning_kernel(state, 1))
+      .reads(state)
+      .writes(state)
+      .set_interior_task_count(2);
+  simulation.add_kernel("pair", create_self_assigning_kernel(pair, 2)).writes(pair);
+  simulation.add_flux_update("flux", state, 0.0, [](Region& region, auto axis, const OutputView& flux) {
+    region.for_each_face(axis, [&](const Index& face) { flux(face) = face[0] > 4 ? 1 : flux(face); });
+  });
+  EXPECT_EQ(std::ranges::count(list_field_values(run_simulation(simulation, 2).back(), pair), 1), 300);
+}
+
+TEST_F(OutputCheck, NamesASkippedComponentBesideOneThatIsAssignedToItself) {
+  const Field pair = simulation.add_field("pair", {.component_count = 2});
+  simulation.add_kernel("pair", create_self_assigning_kernel(pair, 1)).writes(pair);
+  EXPECT_THAT(get_error(), testing::AllOf(HasSubstr("field 'pair' only in part"), HasSubstr("component 1")));
+}
+
+TEST_F(OutputCheck, NamesAnUnusedReferenceInCheckMode) {
+  add_writer(state, [](Region&, const OutputView& output, const Index& cell) {
+    double& value = output(cell);
+    if (cell != Index{3, 4, 0}) value = 1;
+  });
+  EXPECT_THAT([&] { return run_simulation(simulation, 1, true); },
+              testing::ThrowsMessage<Error>(HasSubstr(kSkippedCellError)));
+}
+
 TEST_F(OutputCheck, CoversAPayloadKernelAndChangesItsPayloadOnce) {
   bool skips_cell = false;
   const auto count_step = [&](Region& region) {

@@ -38,6 +38,26 @@ Now a value counts as unwritten only if it survives five markers, each tried onl
 normal mode, the same as zero, -1e30, 1e30 and the NaN. A kernel that assigns its values needs only the first. An exception in these runs is
 ignored, since the real run has succeeded.
 
+## A value that is assigned to itself
+
+`output(cell) = condition ? value : output(cell)` writes every value and relies on the documented zero, but the markers refused it: it stores
+what it has loaded, and the compiler may even omit that store. I first took it for indistinguishable from `if (condition) output(cell) = value`.
+That is true of memory, and false of the view, whose `operator()` is called in only one of the two.
+
+| option | result |
+|---|---|
+| Accept a kernel whose results change with the marker. | Rejected on paper. Nothing changes if the condition does not read the output, or is false on the whole patch. |
+| Protect the pages, and trap the loads. | Rejected on paper. It sees only what the optimizer has left. |
+| A flag per value, set by every access. | Rejected on paper. It adds a store to every loop of every run. |
+| **One more run with empty index limits, in which each access reaches the out-of-line index test.** | Chosen. The loops are unchanged, and the run happens only where the check would fail. |
+
+A value that the kernel has accessed through its view counts as written. The index test can throw, so no optimizer removes it, and it now gets
+the component, since a kernel that skips one component must still fail.
+
+The price is `double& value = output(cell); if (condition) value = 1;`, which a run now accepts. It compiles to the same code as
+`value = condition ? 1 : value`, so no check can accept one and refuse the other. `reference --check` refuses both in a persistent field, as it
+always has. A self-assignment through a pointer, or with `NUDGE_UNCHECKED_INDICES`, is refused too, and the message names the first loop that assigns 0.
+
 ## Which programs rely on the zeros
 
 The first version required every value of every output. The edge example failed: it writes one component of a temporary face field on the
@@ -66,9 +86,6 @@ Millions of instructions under callgrind, for `reference` on 64 patches of 16^3 
 
 So a run pays for up to one more step per level, and each audit of a flux update for one more call. The shock tube first seemed to take 41% more. That
 compared a unity build, in which its flux functions are inlined, with an ordinary one.
-
-**Refused although valid.** `output = condition ? value : output`, with a condition that the output does not decide, stores what it has loaded. No marker
-can tell that from `if (condition) output = value`, so it needs the first loop too.
 
 **Not found.** An omission that begins in a later execution is found only by an audit or by `reference --check`.
 
