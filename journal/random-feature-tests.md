@@ -9,7 +9,7 @@ and without solvers.
 ## Design
 
 `RandomMesh` (`src/solvers/testing/`) draws the dimension count, 2 to 12 cells per patch and axis, the refined axes, up to 3 levels of random
-regrids, walls, a connection or twist-shift, and a product of cylindrical, spherical, exponential and periodic weights. `RandomScheme` draws the
+regrids, walls, a connection with or without a twist-shift or transform, and a product of cylindrical, spherical, exponential and periodic weights. `RandomScheme` draws the
 integrator, subcycling, interior tasks, and a loop or a retry around them. `random_transport_test.cpp` and `random_solve_test.cpp` check
 properties that need no second implementation:
 

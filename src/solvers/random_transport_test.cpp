@@ -15,6 +15,10 @@ bool has_positive_pressure(std::span<const double> state) {
   return state[0] > 0 && 2 * state[0] * state[2] > state[1] * state[1];
 }
 
+void reverse_momentum(const ConnectionValues& crossing) {
+  crossing.box.for_each_index([&](const Index& index) { crossing.values(index, 1) *= -1; });
+}
+
 /// Cold, fast gas of which a part is nearly a vacuum. `feature_size` is that of the regions of equal state.
 double get_rough_gas(Point point, int component, double feature_size) {
   for (double& coordinate : point) coordinate = std::floor(coordinate / feature_size);
@@ -99,7 +103,7 @@ Prolongation draw_prolongation(RandomMesh& mesh) {
 
 TEST(RandomTransport, ConservesAGasAndKeepsItAdmissible) {
   for_each_seed(300, [](int seed) {
-    RandomMesh mesh(seed, {.allows_twist_shift = true});
+    RandomMesh mesh(seed, {.allows_twist_shift = true, .transform = reverse_momentum});
     FieldOptions options = mesh.draw_field_options();
     options.component_count = 3;
     options.prolongation = draw_prolongation(mesh);
@@ -117,9 +121,10 @@ TEST(RandomTransport, ConservesAGasAndKeepsItAdmissible) {
     add_mass_reduction(mesh, gas);
 
     const std::vector<StepSnapshot> steps = mesh.run_steps(8);
+    const bool has_transform = !mesh.options.connections.empty() && mesh.options.connections[0].transform;
     const double scale = mesh.integrate_component(steps[0], gas, 0) + mesh.integrate_component(steps[0], gas, 2);
     for (const StepSnapshot& step : steps) {
-      for (int component = 0; component < 3; ++component) {
+      for (int component = 0; component < 3; component += has_transform ? 2 : 1) {
         ASSERT_NEAR(mesh.integrate_component(step, gas, component), mesh.integrate_component(steps[0], gas, component),
                     1e-13 * scale);
       }
@@ -139,6 +144,11 @@ TEST(RandomTransport, KeepsFractionsBoundedAndTheirSumAtOne) {
     RandomMesh mesh(seed, {.allows_twist_shift = true});
     FieldOptions options = mesh.draw_field_options();
     options.component_count = 3;
+    if (mesh.draw_flag("has_dirichlet_walls")) {
+      options.wall = [](const WallGhost& ghost) {
+        return 2 * std::array{0.0, 0.3, 0.7}[ghost.component] - ghost.mirror_value;
+      };
+    }
     const double feature_size = mesh.draw_value("feature_size", {0.013, 0.11, 0.37});
     const Field field = mesh.add_field("fractions", options, [=](const PatchGeometry&, const Point& point, int index) {
       const double first = get_rough_gas(point, 0, feature_size) / 1.1;
@@ -247,7 +257,7 @@ TEST(RandomTransport, ConvergesToAManufacturedSolution) {
 
 TEST(RandomTransport, KeepsAFaceFieldSolenoidalAndSingleValued) {
   for_each_seed(300, [](int seed) {
-    RandomMesh mesh(seed, {.allows_connection = false});
+    RandomMesh mesh(seed, {});
     const Prolongation prolongation = draw_prolongation(mesh);
     // The curl of a potential along axis 2, which is periodic along the other axes.
     const auto get_potential = [&](Point point, int axis, double distance) {

@@ -97,7 +97,7 @@ MeshOptions RandomMesh::draw_mesh_options(const MeshLimits& limits) {
   }
   const int axis = draw_index("", dimension_count);
   mesh.refined_axes[axis] = true;
-  if (limits.allows_connection && draw_index("", 4) == 0) draw_connection(mesh, limits.allows_twist_shift);
+  if (limits.allows_connection && draw_index("", 4) == 0) draw_connection(mesh, limits);
   latest_draws += fmt::format(" {}D root_patches={} patch_shape={} refined_axes={} max_level={} regrid_interval={}",
                               dimension_count, mesh.root_patches, mesh.patch_shape, mesh.refined_axes, mesh.max_level,
                               mesh.regrid_interval);
@@ -110,12 +110,13 @@ MeshOptions RandomMesh::draw_mesh_options(const MeshLimits& limits) {
 
 /// Joins the ends of axis 1: for the first column of root patches only, as closed field lines beside open ones, or for
 /// all with a twist-shift along axis 0.
-void RandomMesh::draw_connection(MeshOptions& mesh, bool allows_twist_shift) {
+void RandomMesh::draw_connection(MeshOptions& mesh, const MeshLimits& limits) {
   Connection connection{.axis = 1, .from = {{0, mesh.root_patches[1] - 1, 0}, {1, mesh.root_patches[1], 1}}};
   if (dimension_count == 3) connection.from.upper[2] = mesh.root_patches[2];
   latest_draws += " connection";
   mesh.boundaries[1] = Boundary::kWall;
-  if (allows_twist_shift && draw_flag("twist_shift")) {
+  if (limits.transform && draw_flag("transform")) connection.transform = limits.transform;
+  if (limits.allows_twist_shift && draw_flag("twist_shift")) {
     mesh.root_patches[0] = 1;
     mesh.boundaries[0] = Boundary::kPeriodic;
     mesh.refined_axes[0] = false;

@@ -18,7 +18,8 @@ struct MeshLimits {
   int resolution = 1;  ///< Multiplies the cell counts.
   bool allows_connection = true;
   bool allows_twist_shift = false;
-  bool is_static = false;  ///< Refines the initial state, and never regrids afterwards.
+  std::function<void(const ConnectionValues&)> transform;  ///< If set, some connections get it.
+  bool is_static = false;                                  ///< Refines the initial state, and never regrids afterwards.
 };
 
 /// The factor of the volume_weight along one axis.
@@ -73,7 +74,7 @@ class RandomMesh {
 
  private:
   MeshOptions draw_mesh_options(const MeshLimits& limits);
-  void draw_connection(MeshOptions& mesh, bool allows_twist_shift);
+  void draw_connection(MeshOptions& mesh, const MeshLimits& limits);
   void draw_metrics();
 
   std::mt19937 random_;
