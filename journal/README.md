@@ -67,12 +67,14 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [storage-segments](storage-segments.md): self-contained segment files.
 - [storage-write-path](storage-write-path.md): the CPU cost of storing every step.
 - [replication-timing](replication-timing.md): when a step's copies are sent.
+- [commit-pipeline](commit-pipeline.md): the roofline of a commit, and a design that overlaps it with the next step.
 - [compression](compression.md): compressing the copies.
 - [chunk-identity](chunk-identity.md): why an equal hash does not count as equal bytes.
 - [repair-speed](repair-speed.md): repair that uses the whole cluster.
 - [copy-counts](copy-counts.md): copy counts that never overstate.
 - [lost-patches](lost-patches.md): naming the patches of a lost segment.
 - [archive-confirmation](archive-confirmation.md): reading a step back before deleting its copies.
+- [one-archive-writer](one-archive-writer.md): the same writer for running and stopped nodes.
 - [stored-settings](stored-settings.md): settings that belong to the run, and `prune`.
 
 ## Campaigns and clients
