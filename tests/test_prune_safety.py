@@ -263,6 +263,20 @@ def test_rule_spares_steps_archived_after_a_rollback(tmp_path):
     assert list_verified_steps("--archive", archive) == [10, 15]
 
 
+def test_rule_that_a_resume_could_not_list_spares_the_steps_archived_again(tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 20)
+    run_nudge("prune", "--archive", archive, "--keep-every", 5)
+    for step in 15, 20:
+        (archive / f"step-{step:010}.manifest").unlink()
+    [rule_file] = archive.glob("pruned-*")
+    rule_file.rename(tmp_path / "unlisted")
+    run_batch_job(archive, 12)
+    run_batch_job(archive, 20)
+    (tmp_path / "unlisted").rename(rule_file)
+    assert list_verified_steps("--archive", archive) == [5, 10, 12, 15, 20]
+
+
 def test_rollback_onto_a_pruned_step_names_its_manifest(tmp_path):
     archive = tmp_path / "archive"
     run_batch_job(archive, 20)

@@ -1,38 +1,16 @@
 #include "archive/prune_files.h"
 
-#include <absl/strings/numbers.h>
-
 #include "archive/archive_format.h"
 
 namespace nudge {
 namespace {
 
-/// Each `prune` with the same rule extends the file, so a limit does not apply to a later command.
-std::string format_limit_key(const FileInfo& file) {
-  return fmt::format("{}limit/{}/{}", kPruneVariablePrefix, file.name, file.size_bytes);
-}
-
-std::optional<PruneRule> parse_limited_rule(const FileInfo& file, const Variables& variables) {
-  std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix);
-  if (!rule) return std::nullopt;
-  const auto limit = variables.find(format_limit_key(file));
-  if (limit != variables.end() && !absl::SimpleAtoi(limit->second, &rule->last_step.value)) return std::nullopt;
-  return rule->last_step == Step{} ? std::nullopt : rule;
-}
-
-std::vector<FileInfo> list_prune_files(Disk& archive) {
-  return archive.list_matching_files([](const std::string& name) { return name.starts_with(kPruneFilePrefix); });
-}
-
-/// The line that each `prune` appends to its file. A copy of the archive has another one.
-std::string format_owner_line(Disk& archive) {
-  return fmt::format("{} {}\n", archive.read_metadata(".").value_or(FileMetadata{}).inode,
-                     archive.get_canonical_path());
-}
-
-std::string read_prune_file(Disk& archive, const std::string& name) {
-  const Buffer file = archive.read_if_present(name, 0, kMaxManifestBytes).value_or(Buffer{});
-  return {reinterpret_cast<const char*>(file.data()), file.size()};
+std::vector<PruneRule> list_file_rules(Disk& archive) {
+  std::vector<PruneRule> rules;
+  for (const std::string& name : archive.list_file_names()) {
+    if (const std::optional<PruneRule> rule = parse_prune_rule(name, kPruneFilePrefix)) rules.push_back(*rule);
+  }
+  return rules;
 }
 
 /// Nothing if the manifest is corrupt or missing. Otherwise tells for each of its parts whether the file exists.
@@ -58,38 +36,30 @@ Step find_last_applied_step(Disk& archive, const PruneRule& rule) {
 
 }  // namespace
 
-Buffer extend_prune_file(Disk& archive, const PruneRule& rule) {
-  const std::string text = read_prune_file(archive, format_prune_file_name(rule)) + format_owner_line(archive);
+Buffer format_prune_file(Disk& archive, const PruneRule& rule) {
+  const auto read_metadata = [&](const std::string& name) {
+    return archive.read_metadata(name).value_or(FileMetadata{});
+  };
+  const std::string text = fmt::format("{} {} {}\n", read_metadata(format_manifest_name(rule.kept_step)).version,
+                                       read_metadata(".").inode, archive.get_canonical_path());
   return Buffer::copy_from(std::as_bytes(std::span(text)));
 }
 
 void add_prune_variables(Disk& archive, Variables& variables) {
-  for (const FileInfo& file : list_prune_files(archive)) {
-    std::optional<PruneRule> rule = parse_limited_rule(file, variables);
-    if (!rule) continue;
-    // The file may come from a pruned backup, or the whole archive may have moved.
-    if (!("\n" + read_prune_file(archive, file.name)).ends_with("\n" + format_owner_line(archive)))
-      rule->last_step = find_last_applied_step(archive, *rule);
-    if (rule->last_step > Step{}) variables.insert(format_prune_variable(*rule));
+  for (PruneRule rule : list_file_rules(archive)) {
+    const Buffer expected = format_prune_file(archive, rule);
+    // The file may come from a pruned backup, or the archive may have been moved or rolled back.
+    if (archive.read_if_present(format_prune_file_name(rule), 0, expected.size() + 1) != expected)
+      rule.last_step = find_last_applied_step(archive, rule);
+    if (rule.last_step > Step{}) variables.insert(format_prune_variable(rule));
   }
 }
 
 bool is_deleted_by_prune(Disk& archive, Step step) {
-  const auto deletes_step = [&](const FileInfo& file) {
-    const std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix);
-    return rule && rule->deletes_step(step);
-  };
-  if (std::ranges::none_of(list_prune_files(archive), deletes_step)) return false;
+  const auto deletes_step = [&](const PruneRule& rule) { return rule.deletes_step(step); };
+  if (std::ranges::none_of(list_file_rules(archive), deletes_step)) return false;
   const std::optional<std::vector<bool>> are_present = probe_parts(archive, step);
   return are_present && std::ranges::count(*are_present, true) == 0;
-}
-
-void limit_prune_files(Disk& archive, Step base_step, Variables& variables) {
-  for (const FileInfo& file : list_prune_files(archive)) {
-    const std::optional<PruneRule> rule = parse_limited_rule(file, variables);
-    if (!rule || rule->last_step < base_step) continue;
-    variables[format_limit_key(file)] = std::to_string(std::max(base_step, Step{1}).value - 1);
-  }
 }
 
 void limit_prune_rules(Step base_step, Variables& variables) {

@@ -19,15 +19,6 @@
 namespace nudge {
 namespace {
 
-/// For data directories that were rolled back with the archive. They also resume while `archive` is unreadable.
-void limit_prune_files_if_readable(Disk& archive, ReplicatedState& state) {
-  try {
-    limit_prune_files(archive, state.committed_step, state.variables);
-  } catch (const Error&) {
-    return;
-  }
-}
-
 /// At the founding. If an earlier job has claimed `archive`, a named file that has appeared since then is an output.
 void record_input_files(Variables files, Disk* archive, ReplicatedState& state) {
   const std::optional<Buffer> file =
@@ -43,7 +34,6 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
   options.begin_invocation = [&checkpoints, archive, default_final_step, request = options.settings_request,
                               files = options.input_file_variables](const RunSettings& former_settings,
                                                                     ReplicatedState& state) {
-    if (archive != nullptr) limit_prune_files_if_readable(*archive, state);
     resolve_invocation_settings(request, default_final_step, former_settings, state);
     if (!state.variables.contains(kInputFileVariablePrefix)) record_input_files(files, archive, state);
     checkpoints.begin_invocation(former_settings, state);
@@ -57,7 +47,6 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
     std::optional<ArchivedRun> run = find_archived_run(*archive);
     if (!run) return run;
     run->variables.merge(read_consumer_positions(*archive, run->identity, run->base_step));
-    limit_prune_files(*archive, run->base_step, run->variables);
     if (is_deleted_by_prune(*archive, run->base_step)) {
       run->resume_error =
           fmt::format("the archive ends at step {}, which was pruned. Delete {} to resume from the step before it",

@@ -60,7 +60,7 @@ void check_archive_owner(const std::filesystem::path& directory, const std::vect
 
 /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
 void write_archive_prune_file(const std::filesystem::path& directory, const PruneRule& rule) {
-  const Buffer contents = extend_prune_file(*open_directory_read_only(directory), rule);
+  const Buffer contents = format_prune_file(*open_directory_read_only(directory), rule);
   DirectoryWriter(directory, FileAccess::kShared).replace_file(format_prune_file_name(rule), {contents});
 }
 
