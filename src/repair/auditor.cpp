@@ -124,6 +124,8 @@ void Auditor::on_view() {
   const bool is_first_view = !std::exchange(has_had_view_, true);
   const std::uint32_t previous_domain_count =
       std::exchange(available_domain_count_, count_available_domains(*context_.view));
+  may_members_have_exited_ =
+      !is_first_view && context_.has_run_ended() && !context_.control.get_variables().contains(kRepairProgressVariable);
   if (!context_.is_root()) return;
   // A cluster that starts on one machine, as under `run`, is warned of by `status` alone.
   if (available_domain_count_ < kReplicaCount && available_domain_count_ != std::max(previous_domain_count, 1U)) {
@@ -320,6 +322,9 @@ void Auditor::update_redundancy(const DiskInventory& survey, const Findings& fin
     for (const std::string& warning : redundancy.warnings) context_.log(LogLevel::kWarning, "{}", warning);
   }
   const std::string loss = loss_detector_.describe_lost_steps();
+  // The absent members have exited with their records, so the remaining disks cannot tell whether any is lost.
+  if (may_members_have_exited_ && (!loss.empty() || findings.min_copies == 0) && !has_lost_steps_)
+    return redundancy_.reset();
   const bool was_loss_logged = std::exchange(has_lost_steps_, !loss.empty());
   if (has_lost_steps_) {
     if (!was_loss_logged) context_.log(LogLevel::kError, "{}", loss);

@@ -106,6 +106,7 @@ class Auditor {
   std::optional<Step> uncovered_corrupt_step_;
   std::uint64_t history_damage_count_ = 0;
   bool has_had_view_ = false;
+  bool may_members_have_exited_ = false;  ///< This epoch began after the end of the run and of its repair.
 
   // On the root.
   LossDetector loss_detector_;

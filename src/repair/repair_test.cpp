@@ -278,5 +278,20 @@ TEST(Repair, MakesAllSecondCopiesBeforeASourceMakesThirdOnes) {
     EXPECT_EQ(cluster.verify_step(commit.step).min_copies, 2);
 }
 
+TEST(Repair, NodesThatExitAfterTheEndOfTheRunAreNoLoss) {
+  for (const RunState state : {RunState::kRunning, RunState::kFinished, RunState::kFailed}) {
+    StorageCluster cluster(9, {.patch_count = 18});
+    ASSERT_TRUE(cluster.commit_steps(2));
+    ASSERT_TRUE(cluster.wait_for_min_copies(3));
+    ASSERT_TRUE(state == RunState::kRunning || cluster.finish_run(state));
+    // The replicas of a segment are a third of the ring apart.
+    for (const std::size_t index : {1, 4, 7}) cluster.get_machine(index).kill();
+    cluster.start_epoch();
+    cluster.get_simulator().run_for(10s);
+    const std::optional<Redundancy> redundancy = cluster.get_redundancy();
+    EXPECT_EQ(redundancy && redundancy->min_copies == 0, state == RunState::kRunning) << static_cast<int>(state);
+  }
+}
+
 }  // namespace
 }  // namespace nudge
