@@ -46,6 +46,17 @@ def test_large_run_starts_again_when_it_needs_discarded_chunks(tmp_path: Path) -
     assert result.stdout.splitlines() == compute_reference(workload, 100)
 
 
+@pytest.mark.parametrize("has_slow_disks", [True, False])
+def test_wait_for_a_neighbor_that_awaits_a_commit_counts_as_storage(has_slow_disks: bool, tmp_path: Path) -> None:
+    slow_disks = [f"slow-disk,50,{index},0,10000" for index in range(5)]
+    degradations = slow_disks if has_slow_disks else ["busy-core,1,1,0,10000"]
+    run_nudge("simulate", Path(__file__).parents[1] / "workloads/campaign.toml", "--nodes", 5, "--steps", 20,
+              "--cost-scale", 0.1, "--threads", 1, *(f"--degrade={text}" for text in degradations),
+              "--report", tmp_path / "report.json")
+    fractions = json.loads((tmp_path / "report.json").read_text())["wait_fractions"]
+    assert fractions["storage"] > 3 * fractions["halo"] if has_slow_disks else fractions["storage"] < 0.01
+
+
 def test_outage_is_summarized() -> None:
     result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 5, "--cost-scale", 1000, "--outage",
                        "coordinator-loss,1,2,1000")

@@ -183,10 +183,11 @@ bool Engine::has_pending_work() const {
 Duration IdleTimes::*Engine::find_idle_cause() const {
   if (is_recovering_) return &IdleTimes::recovery;
   const Activation* oldest = core_.get_table().find_oldest_live();
-  if (oldest == nullptr || oldest->is_running()) return &IdleTimes::no_work;
-  if (oldest->phase == Activation::Phase::kGated) {
-    return oldest->id.step > window_.get_storage_limit() ? &IdleTimes::storage : &IdleTimes::no_work;
-  }
+  if (oldest != nullptr && oldest->is_running()) return &IdleTimes::no_work;
+  // Congestion lowers the limit below steps that have begun. Their patches then wait for neighbors that have not.
+  const Step step = oldest != nullptr ? oldest->id.step : context_.counters.computed_step;
+  if (step > window_.get_storage_limit()) return &IdleTimes::storage;
+  if (oldest == nullptr || oldest->phase == Activation::Phase::kGated) return &IdleTimes::no_work;
   return oldest->awaited_keys.empty() ? &IdleTimes::halo_wait : &IdleTimes::reduction_wait;
 }
 
