@@ -21,7 +21,7 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.common.utils import is_connectable
 from selenium.webdriver.support.select import Select
 
-from cluster_harness import SMALL_WORKLOAD, LocalCluster, ProcessGroup, run_nudge, wait_until
+from cluster_harness import EXIT_RESUMABLE, SMALL_WORKLOAD, LocalCluster, ProcessGroup, run_nudge, wait_until
 
 MARKUP_NAME = "</script><img src=x>"
 COUNT_COLORS_SCRIPT = """
@@ -64,11 +64,15 @@ def get_summary(browser: webdriver.Chrome, label_prefix: str) -> str:
     return next(value for label, value in zip(lines[::2], lines[1::2]) if label.startswith(label_prefix))
 
 
-def start_dashboard(processes: ProcessGroup, directory: Path) -> str:
+def start_dashboard_at(processes: ProcessGroup, *location: object) -> str:
     """Returns the URL."""
-    dashboard = processes.start_nudge("dashboard", "--data-dir", directory)
+    dashboard = processes.start_nudge("dashboard", *location)
     dashboard.wait_for_stderr("/\n")
     return re.search(r"http://127\.0\.0\.1:\d+/\w+/", dashboard.read_stderr())[0]
+
+
+def start_dashboard(processes: ProcessGroup, directory: Path) -> str:
+    return start_dashboard_at(processes, "--data-dir", directory)
 
 
 def test_live_page_follows_a_pause_and_shows_names_as_text(
@@ -171,6 +175,39 @@ def test_a_frozen_node_keeps_its_history_and_its_gap(start_cluster: Callable[...
     assert re.search(r"^n01$.*^absent 0.0%", get_text(browser, "tooltip"), re.MULTILINE | re.DOTALL)
     wait_until(lambda: heat_map.send_keys(Keys.RIGHT) or "absent 100.0%" in get_text(browser, "tooltip"),
                "the selected cell is in the gap")
+
+
+def test_stop_of_a_paused_run_saves_the_timelines_and_the_pause(start_cluster: Callable[..., LocalCluster],
+                                                                browser: webdriver.Chrome) -> None:
+    cluster = start_cluster(3, "--keep-last", 2)
+    cluster.run.wait_for_lines(5)
+    cluster.kill_nodes(2)
+    wait_until(lambda: "Unreachable: n02" in cluster.get_status()["reason"], "the pause names the killed node")
+    run_nudge("stop", "--data-dir", cluster.directory)
+    cluster.run.wait_for_exit(EXIT_RESUMABLE)
+    open_snapshot(browser, cluster.directory)
+    assert {row[0] for row in read_table(browser, "worst-nodes")[1:]} == {"n00", "n01"}
+    assert re.search(r"paused: .*Unreachable: n02", get_text(browser, "events"))
+
+
+def test_connected_page_needs_no_action_for_an_added_node_and_shows_the_end(
+        start_cluster: Callable[..., LocalCluster], processes: ProcessGroup, browser: webdriver.Chrome,
+        tmp_path: Path) -> None:
+    cluster = start_cluster(3, "--keep-last", 2)
+    cluster.run.wait_for_lines(5)
+    processes.start_nudge(
+        "node", SMALL_WORKLOAD, "--listen", processes.reserve_address(), "--join", cluster.nodes[0]["address"],
+        "--data-dir", tmp_path / "added", "--secret-file", cluster.directory / "secret")
+    cluster.wait_for_status(state="running", node_count=4)
+    url = start_dashboard_at(processes, *cluster.get_connect_arguments())
+    cluster.run.wait_for_more_lines()
+    cluster.stop_run()
+    browser.get(url)
+    # Longer than the refresh interval.
+    time.sleep(3)
+    assert (get_text(browser, "state"), get_summary(browser, "Nodes")) == ("stopped", "4")
+    assert int(get_summary(browser, "Committed step").replace(",", "")) == cluster.get_status()["committed_step"]
+    assert next(row[3] for row in read_table(browser, "causes") if row[0] == "absent").startswith("None")
 
 
 def test_old_figures_are_refreshed_or_marked(processes: ProcessGroup, browser: webdriver.Chrome,

@@ -17,6 +17,7 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import SMALL_WORKLOAD, ProcessGroup, export_reference, export_step, get_status, run_nudge
+from test_reported_state import collect_page_data
 
 STORED_RUN_DIRECTORY = Path(__file__).resolve().parent / "stored_runs"
 STORED_PATTERNS = ["expected.json", "cluster/n*/control.*", "cluster/n*/commits-*", "cluster/n*/*.segment",
@@ -107,6 +108,19 @@ def test_stored_timeline_gives_the_report_of_its_run(version: str, tmp_path: Pat
     assert 0 < data["report"]["startup_s"] <= expected.pop("startup_s")
     assert {key: data["report"][key] for key in expected} == expected
     assert data["node_names"] == ["n00"] and data["windows"]
+
+
+def test_timeline_of_version_2_keeps_its_events(tmp_path: Path) -> None:
+    """The files format-3.timeline and format-3.report.json are of a `run` that lost n03."""
+    with tarfile.open(STORED_RUN_DIRECTORY / "format-3.tar.xz") as tar_file:
+        tar_file.extractall(tmp_path)
+    for path in tmp_path.glob("cluster/n*/timeline"):
+        path.unlink()
+    shutil.copy(STORED_RUN_DIRECTORY / "format-3.timeline", tmp_path / "cluster/n00/timeline")
+    data = collect_page_data(tmp_path / "cluster")
+    expected = json.loads((STORED_RUN_DIRECTORY / "format-3.report.json").read_text())
+    assert data["report"] == {key: expected[key] for key in data["report"]} | {"startup_s": data["report"]["startup_s"]}
+    assert [(event["kind"], event["name"]) for event in data["events"]] == [("lost", "n03")]
 
 
 if __name__ == "__main__":

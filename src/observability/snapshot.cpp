@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "client/operations.h"
 #include "observability/lost_time.h"
@@ -32,10 +33,12 @@ constexpr std::array kEventNames{"joined", "lost", "drained"};
 struct NodeRow {
   NodeTimeline timeline;
   std::vector<std::pair<Duration, Duration>> outages;  ///< From each loss to the next join.
+  Duration join_time = Duration::min();                ///< If the node was added.
+  Duration drain_time = Duration::max();               ///< If it has not joined again.
 };
 
-/// The number of members from each time on.
-using MemberCounts = std::map<Duration, double>;
+/// The number of the members' workers from each time on.
+using WorkerCounts = std::map<Duration, double>;
 
 /// What some nodes did during an interval.
 struct IntervalUsage {
@@ -117,18 +120,8 @@ IntervalUsage measure_row(const NodeRow& row, Duration begin, Duration end) {
   return usage;
 }
 
-/// The cluster's fractions. The rows with data stand for all members, as dead nodes have taken their readings with
-/// them.
-Json list_cluster_fractions(const IntervalUsage& usage, const MemberCounts& counts, Duration begin, Duration end) {
-  double member_time_s = 0;
-  double max_count = 0;
-  for (auto entry = counts.begin(); entry != counts.end(); ++entry) {
-    const auto next = std::next(entry);
-    member_time_s +=
-        entry->second * measure_overlap_s(begin, end, entry->first, next == counts.end() ? end : next->first);
-    max_count = std::max(max_count, entry->second);
-  }
-  const double presence = max_count > 0 ? member_time_s / max_count / to_seconds(end - begin) : 1;
+/// The fractions of `usage`, whose nodes were members for the share `presence` of the time.
+Json list_fractions(const IntervalUsage& usage, double presence) {
   const double present_time_s = usage.worker_time_s - usage.lost_times_s[kAbsenceCause];
   Json fractions = Json::array();
   for (const double time_s : usage.lost_times_s) {
@@ -138,14 +131,38 @@ Json list_cluster_fractions(const IntervalUsage& usage, const MemberCounts& coun
   return fractions;
 }
 
+/// Null without data. The time for which a dead process has taken its readings with it is not absence.
+Json list_node_fractions(const NodeRow& row, Duration begin, Duration end) {
+  const IntervalUsage usage = measure_row(row, begin, end);
+  const double member_time_s = measure_overlap_s(begin, end, row.join_time, row.drain_time) * row.timeline.worker_count;
+  if (usage.worker_time_s <= 0) return {};
+  return list_fractions(usage, 1 - usage.lost_times_s[kAbsenceCause] / std::max(member_time_s, usage.worker_time_s));
+}
+
+/// The cluster's fractions. The rows with data stand for all members, as dead nodes have taken their readings with
+/// them.
+Json list_cluster_fractions(const IntervalUsage& usage, const WorkerCounts& counts, Duration begin, Duration end) {
+  double member_time_s = 0;
+  double max_count = 0;
+  for (auto entry = counts.begin(); entry != counts.end(); ++entry) {
+    const auto next = std::next(entry);
+    member_time_s +=
+        entry->second * measure_overlap_s(begin, end, entry->first, next == counts.end() ? end : next->first);
+    max_count = std::max(max_count, entry->second);
+  }
+  return list_fractions(usage, max_count > 0 ? member_time_s / max_count / to_seconds(end - begin) : 1);
+}
+
 /// `origin` is the start of the whole timeline.
-Json build_window(const std::vector<NodeRow>& rows, const MemberCounts& counts, Duration origin, Duration begin,
+Json build_window(const std::vector<NodeRow>& rows, const WorkerCounts& counts, Duration origin, Duration begin,
                   Duration end) {
   const std::int64_t column_count = std::clamp<std::int64_t>((end - begin) / kMinColumnWidth, 1, kMaxColumnCount);
   const Duration width = (end - begin) / column_count;
   std::vector<IntervalUsage> columns(column_count);
   std::string cells;
+  Json node_fractions = Json::array();
   for (const NodeRow& row : rows) {
+    node_fractions.push_back(list_node_fractions(row, begin, end));
     for (std::int64_t index = 0; index < column_count; ++index) {
       const IntervalUsage usage = measure_row(row, begin + index * width, begin + (index + 1) * width);
       columns[index] += usage;
@@ -171,6 +188,7 @@ Json build_window(const std::vector<NodeRow>& rows, const MemberCounts& counts, 
           {"end_s", to_seconds(end - origin)},
           {"lost_fractions", list_cluster_fractions(total, counts, begin, end)},
           {"columns", std::move(column_list)},
+          {"node_fractions", std::move(node_fractions)},
           {"cells", absl::Base64Escape(cells)}};
 }
 
@@ -178,13 +196,13 @@ Duration get_start_time(const DashboardSnapshot& snapshot) {
   return snapshot.end_time - snapshot.cluster.totals.members.elapsed_time;
 }
 
-MemberCounts count_members(const DashboardSnapshot& snapshot) {
+WorkerCounts count_workers(const DashboardSnapshot& snapshot) {
   const MemberHistory& members = snapshot.cluster.totals.members;
-  MemberCounts counts;
-  auto count = static_cast<double>(members.node_count);
+  WorkerCounts counts;
+  auto count = static_cast<double>(members.worker_count);
   for (auto event = members.events.rbegin(); event != members.events.rend(); ++event) {
     counts.emplace(get_start_time(snapshot) + event->time, count);
-    count += event->kind == MemberEvent::Kind::kJoined ? -1 : 1;
+    count += (event->kind == MemberEvent::Kind::kJoined ? -1.0 : 1.0) * event->worker_count;
   }
   counts.emplace(Duration::min(), count);
   return counts;
@@ -202,7 +220,7 @@ Json build_windows(const DashboardSnapshot& snapshot, const std::vector<NodeRow>
   if (snapshot.cluster.totals.members.elapsed_time > Duration::zero()) begin = get_start_time(snapshot);
   Json windows = Json::array();
   if (begin >= end) return windows;
-  const MemberCounts counts = count_members(snapshot);
+  const WorkerCounts counts = count_workers(snapshot);
   windows.push_back(build_window(rows, counts, begin, begin, end));
   if (end - begin > kRecentWindow) windows.push_back(build_window(rows, counts, begin, end - kRecentWindow, end));
   return windows;
@@ -213,10 +231,14 @@ std::vector<NodeRow> list_node_rows(const DashboardSnapshot& snapshot) {
   std::map<std::pair<std::size_t, std::string>, NodeRow> rows_by_name;
   for (const NodeTimeline& timeline : snapshot.timelines)
     rows_by_name[{timeline.name.size(), timeline.name}] = {timeline};
+  std::set<std::string> seen_names;
   for (const MemberEvent& event : snapshot.cluster.totals.members.events) {
     NodeRow& row = rows_by_name[{event.name.size(), event.name}];
     row.timeline.name = event.name;
+    if (row.timeline.readings.empty()) row.timeline.worker_count = event.worker_count;
     const Duration time = get_start_time(snapshot) + event.time;
+    if (seen_names.insert(event.name).second && event.kind == MemberEvent::Kind::kJoined) row.join_time = time;
+    row.drain_time = event.kind == MemberEvent::Kind::kDrained ? time : Duration::max();
     if (!row.outages.empty()) row.outages.back().second = std::min(row.outages.back().second, time);
     if (event.kind == MemberEvent::Kind::kLost) row.outages.emplace_back(time, Duration::max());
   }
@@ -224,6 +246,19 @@ std::vector<NodeRow> list_node_rows(const DashboardSnapshot& snapshot) {
   rows.reserve(rows_by_name.size());
   for (auto& [name, row] : rows_by_name) rows.push_back(std::move(row));
   return rows;
+}
+
+/// Oldest first. A pause has its reason, which names the unreachable nodes, in place of a name.
+Json list_events(const MemberHistory& members) {
+  std::multimap<Duration, std::pair<const char*, std::string>> events;
+  for (const MemberEvent& event : members.events)
+    events.emplace(event.time, std::pair(kEventNames.at(static_cast<int>(event.kind)), event.name));
+  for (const auto& [time, reason] : members.pause_events)
+    events.emplace(time, std::pair(reason.empty() ? "continued" : "paused", reason));
+  Json list = Json::array();
+  for (const auto& [time, event] : events)
+    list.push_back({{"time_s", to_seconds(time)}, {"kind", event.first}, {"name", event.second}});
+  return list;
 }
 
 std::string describe_run_state(const DashboardSnapshot& snapshot) {
@@ -247,13 +282,10 @@ Json build_dashboard_data(const DashboardSnapshot& snapshot) {
   const MemberHistory& members = cluster.totals.members;
   Step computed_step = cluster.status.committed_step;
   Json names = Json::array();
-  for (const auto& [timeline, outages] : rows) {
+  for (const NodeRow& row : rows) {
+    const NodeTimeline& timeline = row.timeline;
     names.push_back(timeline.name);
     if (!timeline.readings.empty()) computed_step = std::max(computed_step, timeline.readings.back().computed_step);
-  }
-  Json events = Json::array();
-  for (const auto& [time, kind, name] : members.events) {
-    events.push_back({{"time_s", to_seconds(time)}, {"kind", kEventNames.at(static_cast<int>(kind))}, {"name", name}});
   }
   return {
       {"state", describe_run_state(snapshot)},
@@ -271,7 +303,7 @@ Json build_dashboard_data(const DashboardSnapshot& snapshot) {
       {"expected_node_count", members.node_count + members.missing_count},
       {"missing_names", members.list_missing_names()},
       {"silent_names", snapshot.silent_names},
-      {"events", std::move(events)},
+      {"events", list_events(members)},
       {"copies_verified_within_s", cluster.copies_verified_within_s ? Json(*cluster.copies_verified_within_s) : Json()},
       {"min_copies", cluster.min_copies ? Json(*cluster.min_copies) : Json()},
       {"report", build_report(cluster.totals)},

@@ -11,9 +11,13 @@ constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kSilentNodeLifetime = 1h;
 
 /// Removes the files that earlier invocations than the one with `status` have left, as on nodes that it lacked.
-void remove_earlier_invocations(const RunStatus& status, std::vector<SavedTimeline>& timelines) {
-  // Killed nodes leave no file.
-  if (!has_ended(status.state)) return timelines.clear();
+void remove_earlier_invocations(const StatusReply& status, std::vector<SavedTimeline>& timelines) {
+  // Killed nodes leave no file, so the newest ones may be of an earlier invocation.
+  if (!has_ended(status.status.state)) {
+    const std::optional<Generation> generation = find_resumed_generation(status.variables);
+    std::erase_if(timelines,
+                  [&](const SavedTimeline& saved) { return !generation || saved.resumed_generation != generation; });
+  }
   Epoch first_epoch;
   for (const SavedTimeline& saved : timelines) first_epoch = std::max(first_epoch, saved.totals.first_epoch);
   std::erase_if(timelines, [&](const SavedTimeline& saved) { return saved.totals.first_epoch != first_epoch; });
@@ -45,6 +49,10 @@ DashboardSnapshot SnapshotCollector::collect_snapshot() {
   snapshot.timelines = list_timelines();
   if (has_ended(snapshot.cluster.status.state) && !snapshot.silent_names.empty()) {
     // The nodes are exiting, and each has written its file first.
+    if (directories_.empty()) {
+      snapshot.silent_names.clear();
+      return live_snapshot_.emplace(std::move(snapshot));
+    }
     DashboardSnapshot stopped = read_stopped_snapshot(snapshot.cluster);
     if (stopped.timelines.size() + snapshot.silent_names.size() > snapshot.cluster.members.size()) return stopped;
   }
@@ -83,14 +91,19 @@ DashboardSnapshot SnapshotCollector::read_stopped_snapshot(StatusReply status) c
   DashboardSnapshot snapshot{.cluster = std::move(status)};
   RunTotals& totals = snapshot.cluster.totals;
   std::vector<SavedTimeline> files = read_timeline_files(directories_);
-  remove_earlier_invocations(snapshot.cluster.status, files);
+  remove_earlier_invocations(snapshot.cluster, files);
+  if (files.empty()) return add_last_live_data(snapshot.cluster);
+  const SavedTimeline& newest = *std::ranges::max_element(files, {}, [](const SavedTimeline& saved) {
+    return std::pair(saved.totals.step_count, saved.totals.members.elapsed_time);
+  });
+  totals = newest.totals;
+  snapshot.end_date = newest.write_time;
   for (SavedTimeline& saved : files) {
+    // A node that was stopped during a pause has written its file before the others.
+    saved.timeline.shift_times(saved.totals.members.elapsed_time - totals.members.elapsed_time);
     snapshot.timelines.push_back(std::move(saved.timeline));
-    if (snapshot.end_date && saved.totals.step_count <= totals.step_count) continue;
-    totals = std::move(saved.totals);
-    snapshot.end_date = saved.write_time;
   }
-  return snapshot.timelines.empty() ? add_last_live_data(snapshot.cluster) : snapshot;
+  return snapshot;
 }
 
 std::vector<NodeTimeline> SnapshotCollector::list_timelines() const {

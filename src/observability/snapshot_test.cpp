@@ -103,5 +103,42 @@ TEST(DashboardTest, NamesCannotEndTheScriptElement) {
   EXPECT_THAT(page, HasSubstr("\\u003c/script>\\u003cb>"));
 }
 
+/// n0 has 2 workers and n1 has 6. n1 is killed after 50 of 100 s, which pauses the run for 20 s.
+Json build_data_after_loss() {
+  const Member survivor{.id = NodeId{1}, .name = "n0", .worker_count = 2};
+  const View first_view(Epoch{1}, Step{}, {survivor, {.id = NodeId{2}, .name = "n1", .worker_count = 6}});
+  RunTotals totals{.wall_time = 100s, .worker_count = 8, .step_count = 1, .work = {.task_cpu_time = 100s}};
+  MemberHistory& members = totals.members;
+  members.add_view(nullptr, first_view);
+  members.add_time(50s, false);
+  members.set_pause_reason("Unreachable: n1.");
+  members.add_time(20s, true);
+  members.add_view(&first_view, View(Epoch{2}, Step{}, {survivor}), 50s);
+  members.set_pause_reason("");
+  members.add_time(30s, false);
+  return build_dashboard_data(
+      {.cluster = {.totals = totals}, .timelines = {record_timeline("n0", 0, 100)}, .end_time = 100s});
+}
+
+TEST(DashboardTest, KilledNodeIsAbsentOnlyAfterItsLoss) {
+  const Json fractions = build_data_after_loss()["windows"][0]["node_fractions"];
+  EXPECT_NEAR(fractions[0][0].get<double>(), 0.3, 1e-9);
+  EXPECT_EQ(fractions[1], Json::array({0, 0, 0, 0, 0, 0.5, 0}));
+}
+
+TEST(DashboardTest, ChartAndLegendAgreeOnTheAbsentWorkersAfterAPause) {
+  const Json data = build_data_after_loss();
+  EXPECT_NEAR(data["lost_time"]["absent"].get<double>(), 0.375, 1e-9);
+  EXPECT_NEAR(data["lost_time"]["recovery"].get<double>(), 0.05, 1e-9);
+  EXPECT_NEAR(data["windows"][0]["lost_fractions"][5].get<double>(), 0.375, 1e-9);
+}
+
+TEST(DashboardTest, ListsPausesAmongTheEvents) {
+  EXPECT_EQ(build_data_after_loss()["events"], Json::parse(R"([
+      {"time_s": 50.0, "kind": "lost", "name": "n1"},
+      {"time_s": 50.0, "kind": "paused", "name": "Unreachable: n1."},
+      {"time_s": 70.0, "kind": "continued", "name": ""}])"));
+}
+
 }  // namespace
 }  // namespace nudge

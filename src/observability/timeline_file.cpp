@@ -10,7 +10,7 @@ namespace nudge {
 namespace {
 
 /// Changes with the fields of SavedTimeline, RunTotals and NodeCounters.
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
 
 /// Decodes a `Stored` for each of `fields`.
 template <typename Stored, typename... Fields>
@@ -59,6 +59,27 @@ SavedTimeline decode_version_1(const BufferChain& payload) {
   return saved;
 }
 
+/// Version 2 lacks the pauses, the worker counts of the events, and the resumed generation.
+SavedTimeline decode_version_2(const BufferChain& payload) {
+  SavedTimeline saved;
+  RunTotals& totals = saved.totals;
+  MemberHistory& members = totals.members;
+  Decoder decoder(payload);
+  decoder(saved.timeline, totals.first_epoch, totals.startup_time, totals.wall_time, totals.node_count,
+          totals.worker_count, totals.step_count, totals.committed_bytes, totals.work, totals.commit_gap_counts,
+          totals.halo_samples, totals.usage);
+  std::uint64_t event_count = 0;
+  decoder(members.elapsed_time, members.node_count, members.worker_count, members.missing_count, members.worker_time_s,
+          members.paused_worker_time_s, event_count);
+  while (members.events.size() < event_count) {
+    MemberEvent& event = members.events.emplace_back();
+    decoder(event.time, event.kind, event.name);
+    event.worker_count = saved.timeline.worker_count;
+  }
+  decoder.require_end();
+  return saved;
+}
+
 /// From version 2 on it covers the version, whose corruption would otherwise change the meaning of the payload.
 Hash128 compute_checksum(std::uint32_t version, const Buffer& payload) {
   const Buffer content = version == 1 ? payload : flatten_chain(encode(version, payload));
@@ -77,10 +98,16 @@ SavedTimeline decode_timeline_file(const std::string& content) {
   decoder(checksum, payload);
   decoder.require_end();
   if (checksum != compute_checksum(version, payload)) throw_error("its checksum is wrong");
-  return version == 1 ? decode_version_1({payload}) : decode<SavedTimeline>({payload});
+  if (version == 1) return decode_version_1({payload});
+  return version == 2 ? decode_version_2({payload}) : decode<SavedTimeline>({payload});
 }
 
 }  // namespace
+
+std::optional<Generation> find_resumed_generation(const Variables& variables) {
+  const std::optional<ResumePoint> point = find_resume_point(variables);
+  return point ? std::optional(point->generation) : std::nullopt;
+}
 
 BufferChain encode_timeline_file(const SavedTimeline& saved) {
   const Buffer payload = flatten_chain(encode(saved));

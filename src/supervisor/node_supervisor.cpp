@@ -125,6 +125,7 @@ void NodeSupervisor::exit_process(ExitCause cause) {
     case ExitCause::kCompleted:
       return service_.wait_for_clients(find_exit_deadline(), [this] { exit_with_outcome(end_status_.value()); });
     case ExitCause::kStoppedWhilePaused:
+      write_timeline();
       return host_.get_process().exit(ExitCode::kResumable,
                                       fmt::format("{}, while the run was {}", state_.stop_reason.value_or(""),
                                                   format_status(node_.get_control().get_status())));
@@ -185,13 +186,14 @@ void NodeSupervisor::write_timeline() const {
       return call_with_timeout(path, kOutputFileTimeout, [path] { std::filesystem::remove(path); });
     }
     // An invocation that starts at the final step keeps the timeline of the one that has computed it.
-    if (!has_steps && end_status_.value().committed_step >= *final_step_) return;
-    call_with_timeout(path, kOutputFileTimeout,
-                      [path, content = encode_timeline_file({telemetry_.get_timeline(), telemetry_.get_totals()})] {
-                        OutputFile file(path);
-                        file.write(content);
-                        file.commit();
-                      });
+    if (!has_steps && end_status_.value_or(node_.get_control().get_status()).committed_step >= *final_step_) return;
+    const SavedTimeline saved{telemetry_.get_timeline(), telemetry_.get_totals(),
+                              find_resumed_generation(node_.get_control().get_variables())};
+    call_with_timeout(path, kOutputFileTimeout, [path, content = encode_timeline_file(saved)] {
+      OutputFile file(path);
+      file.write(content);
+      file.commit();
+    });
   } catch (const std::exception& error) {
     print_to_stderr("warning: {}\n", error.what());
   }

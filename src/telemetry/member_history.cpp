@@ -18,8 +18,14 @@ void MemberHistory::add_view(const View* previous_view, const View& view, std::o
       const std::optional<Rank> rank = view.find_rank(member.id);
       if (member.is_draining || (rank && !view.get_members()[*rank].is_draining)) continue;
       events.push_back({rank ? elapsed_time : loss_time.value_or(elapsed_time),
-                        rank ? MemberEvent::Kind::kDrained : MemberEvent::Kind::kLost, member.name});
-      if (!rank) ++missing_count;
+                        rank ? MemberEvent::Kind::kDrained : MemberEvent::Kind::kLost, member.name,
+                        member.worker_count});
+      if (rank) continue;
+      ++missing_count;
+      // The pause has counted the node as a member.
+      const double absent_time_s = to_seconds(elapsed_time - loss_time.value_or(elapsed_time)) * member.worker_count;
+      worker_time_s = std::max(0.0, worker_time_s - absent_time_s);
+      paused_worker_time_s = std::max(0.0, paused_worker_time_s - absent_time_s);
     }
     std::ranges::stable_sort(events, {}, &MemberEvent::time);
   }
@@ -29,10 +35,16 @@ void MemberHistory::add_view(const View* previous_view, const View& view, std::o
     ++node_count;
     worker_count += member.worker_count;
     if (previous_view == nullptr || previous_view->find_rank(member.id)) continue;
-    events.push_back({elapsed_time, MemberEvent::Kind::kJoined, member.name});
+    events.push_back({elapsed_time, MemberEvent::Kind::kJoined, member.name, member.worker_count});
     if (missing_count > 0) --missing_count;
   }
   if (events.size() > kMaxEventCount) events.erase(events.begin(), events.end() - kMaxEventCount);
+}
+
+void MemberHistory::set_pause_reason(const std::string& reason) {
+  if (pause_events.empty() ? reason.empty() : reason == pause_events.back().reason) return;
+  if (pause_events.size() == kMaxPauseEventCount) pause_events.erase(pause_events.begin());
+  pause_events.push_back({elapsed_time, reason});
 }
 
 std::vector<std::string> MemberHistory::list_missing_names() const {

@@ -131,10 +131,13 @@ void Telemetry::on_commit(const CommitRecord& commit) {
 }
 
 void Telemetry::on_status_change() {
-  const RunState state = sources_.get_status().state;
+  const RunStatus status = sources_.get_status();
+  const RunState state = status.state;
   advance_members();
   is_paused_ = state == RunState::kPaused;
   if (state == RunState::kRunning) outage_time_.reset();
+  if (view_ && !has_run_ended_ && (is_paused_ || state == RunState::kRunning))
+    members_.set_pause_reason(is_paused_ ? status.reason : "");
   if (is_paused_ && !outage_time_ && !sources_.is_log_available()) outage_time_ = members_.elapsed_time;
   if (has_run_ended_ || (state != RunState::kFinished && state != RunState::kFailed)) return;
   has_run_ended_ = true;

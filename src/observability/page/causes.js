@@ -12,7 +12,7 @@ const CAUSE_DETAILS = [
   {key: "recovery", group: "recovery", meaning: "Start-up, membership changes and pauses.",
    action: "See the events, and the reason at the top."},
   {key: "absent", group: "absent", meaning: "Nodes were dead, frozen, drained or not yet added.",
-   action: "Start the missing nodes again."},
+   action: "Start the missing nodes again.", actionWithAllNodes: "None: no node is missing now. See the events."},
   {key: "repeated_tasks", label: "repeated tasks", meaning: "Work that a failure discarded, or that is not committed yet.",
    action: "Drain a node that is lost again and again."},
   {key: "replication", label: "replication", meaning: "Estimated CPU time to send and receive copies.",
@@ -32,7 +32,8 @@ function groupLostTime(lostTime) {
 }
 
 /** The largest first. */
-function listCauseRows(lostTime) {
+function listCauseRows(lostTime, hasAllNodes) {
   return [...CAUSE_DETAILS].sort((left, right) => lostTime[right.key] - lostTime[left.key])
-      .map(({key, label, meaning, action}) => [label, formatPercent(lostTime[key]), meaning, action]);
+      .map(({key, label, meaning, action, actionWithAllNodes = action}) =>
+        [label, formatPercent(lostTime[key]), meaning, hasAllNodes ? actionWithAllNodes : action]);
 }

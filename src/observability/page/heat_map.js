@@ -34,7 +34,7 @@ function decodeNodes(names, period) {
       if (bytes.charCodeAt(offset) === UNKNOWN_CELL) return null;
       return CAUSES.map((_, cause) => (bytes.charCodeAt(offset + cause) - CELL_OFFSET) / CELL_SCALE);
     });
-    return {name, cells, mean: averageCells(cells)};
+    return {name, cells, mean: period.node_fractions[node]};
   });
 }
 

@@ -85,15 +85,17 @@ function renderSummary() {
   getElement("summary").replaceChildren(
       ...entries.map(([label, value]) => createElement("div", createElement("dt", label), createElement("dd", value))));
   getElement("cause-section").hidden = !hasCommits;
-  getElement("causes").replaceChildren(createRow("th", ["cause", "share", "meaning", "action"]),
-                                       ...listCauseRows(data.lost_time).map(texts => createRow("td", texts)));
+  getElement("causes").replaceChildren(
+      createRow("th", ["cause", "share", "meaning", "action"]),
+      ...listCauseRows(data.lost_time, nodeCount >= expectedCount).map(texts => createRow("td", texts)));
 }
 
 function renderEvents() {
   const namesByPrefix = new Map();
   for (const {time_s: time, kind, name} of data.events) {
     const date = data.end_date_s ? `${formatDate(data.end_date_s - data.elapsed_s + time)}, ` : "";
-    const prefix = `${date}at ${formatTime(time, {begin_s: 0, end_s: data.elapsed_s})}: ${kind}`;
+    const prefix = `${date}at ${formatTime(time, {begin_s: 0, end_s: data.elapsed_s})}: ${kind}` +
+        (kind === "paused" ? ":" : "");
     namesByPrefix.set(prefix, [...namesByPrefix.get(prefix) ?? [], name]);
   }
   getElement("event-section").hidden = data.events.length === 0;
