@@ -10,13 +10,13 @@
 namespace nudge::mesh {
 namespace {
 
-constexpr double kWallValue = 3;
+constexpr double kLayerBase = 3;
 
 /// The cell means of two boundary layers at the walls of axis 0, each 2 cells of level 0 wide.
 double get_layer_mean(const Point& center, const Point& size, int component) {
   const auto integrate = [](double x) { return x + (std::exp(-16 * x) - std::exp(16 * (x - 1))) / 16; };
   const double mean = (integrate(center[0] + size[0] / 2) - integrate(center[0] - size[0] / 2)) / size[0];
-  return kWallValue + (component == 0 ? mean : -mean);
+  return kLayerBase + (component == 0 ? mean : -mean);
 }
 
 /// get_wall_value(wall, mirror_index) is the value at the wall.
@@ -44,7 +44,7 @@ RegriddedProfile create_layer_setup(int patch_cells, const FieldOptions& options
           .step_count = 2,
           .configure = [](SimulationBase& simulation, Field field) {
             simulation.set_boundary_kernel(
-                field, 0, {}, create_dirichlet_kernel(field, [](WallRegion&, const Index&) { return kWallValue; }));
+                field, 0, {}, create_dirichlet_kernel(field, [](WallRegion&, const Index&) { return kLayerBase; }));
           }};
 }
 
@@ -84,7 +84,7 @@ TEST(BoundaryKernelSlope, IsKeptInRegridsAndGhostCells) {
 std::vector<double> refine_with_inputs(std::uint64_t last_active_step, bool uses_wall_function = false) {
   Simulation<2> simulation({.root_patches = {8, 2}, .patch_cells = 4, .max_level = 1, .boundaries = {Boundary::kWall}});
   FieldOptions options{.halo_width = 2, .corner_ghosts = true};
-  if (uses_wall_function) options.wall = [](const WallGhost& ghost) { return 2 * kWallValue - ghost.mirror_value; };
+  if (uses_wall_function) options.wall = [](const WallGhost& ghost) { return 2 * kLayerBase - ghost.mirror_value; };
   const Field field = simulation.add_field("u", options);
   const Field input =
       simulation.add_field("input", {.halo_width = 2, .corner_ghosts = true, .lifetime = Lifetime::kStep});
@@ -102,7 +102,7 @@ std::vector<double> refine_with_inputs(std::uint64_t last_active_step, bool uses
         return state.get_iteration() == 0 && state.get_step().value <= last_active_step;
       },
       [&] {
-        simulation.add_kernel("input", create_profile_kernel(input, [](const Point&) { return kWallValue / 2; }))
+        simulation.add_kernel("input", create_profile_kernel(input, [](const Point&) { return kLayerBase / 2; }))
             .writes(input);
         simulation.add_kernel("read", [](Region&) {}).reads(field).reads(input);
       });
@@ -116,7 +116,7 @@ TEST(BoundaryKernelSlope, EqualsThatOfTheWallFunctionWithATemporaryInput) {
 TEST(BoundaryKernelSlope, IsExtrapolatedIfTheStepHasNotWrittenAnInput) {
   const std::vector<double> values = refine_with_inputs(0);
   EXPECT_GT(values.size(), 32 * 8);
-  EXPECT_GT(std::ranges::min(values), kWallValue);
+  EXPECT_GT(std::ranges::min(values), kLayerBase);
   EXPECT_NE(values, refine_with_inputs(2));
 }
 
@@ -148,14 +148,14 @@ TEST(BoundaryKernelSlope, KeepsTheBoundsOfRandomValues) {
     setup.mesh.root_patches[2] = 1;
     setup.mesh.max_level = 2;
     setup.profile = [](const Point& center, const Point&, int) {
-      return kWallValue + std::pow(hash_point(center, 0), 8);
+      return kLayerBase + std::pow(hash_point(center, 0), 8);
     };
     setup.criterion = create_random_criterion(5);
     setup.step_count = 12;
-    ValueRange range(kWallValue);
+    ValueRange range(kLayerBase);
     setup.visit_cells([&](const VisitedCell& cell) { range.include_value(cell.values[0]); });
-    EXPECT_GE(range.min_value, kWallValue - 1e-15);
-    EXPECT_LE(range.max_value, kWallValue + 1);
+    EXPECT_GE(range.min_value, kLayerBase - 1e-15);
+    EXPECT_LE(range.max_value, kLayerBase + 1);
   }
 }
 
