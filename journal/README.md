@@ -6,8 +6,8 @@ names. The [manual](../README.md#documentation) describes the present.
 
 `bugs/COMPONENT/` has one file per kind of bug, with how it was found, its cause, its fix and its test. The directories
 are `archive`, `client`, `engine`, `health`, `history` (the commit files), `identity` (telling runs, copies and backups
-apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `solvers`, `storage`, `stored_run`,
-`supervisor` and `transport`.
+apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention`, `simulator`, `slurm`, `solvers`,
+`storage`, `stored_run`, `supervisor` and `transport`.
 
 ## Running tasks
 
@@ -59,6 +59,7 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [log-generations](log-generations.md): restarting the log from disks.
 - [restart-rule](restart-rule.md): which disks suffice for that restart.
 - [recovery](recovery.md): one protocol for start, resume and failure.
+- [recovery-plan](recovery-plan.md): a design, not built, for recovery on many nodes.
 - [control-robustness](control-robustness.md): four gaps in the control plane's fault model.
 - [membership-structure](membership-structure.md): injectable timeouts and the phases of shutdown.
 
@@ -101,6 +102,7 @@ apart), `membership`, `mesh`, `packaging`, `retention`, `simulator`, `slurm`, `s
 - [multigrid](multigrid.md): the elliptic solver, and operations along axes.
 - [line-pivoting](line-pivoting.md): tridiagonal lines that are not diagonally dominant.
 - [solved-components](solved-components.md): keeping relations between components that are solved one by one.
+- [solver-speed](solver-speed.md): where the solvers' time goes.
 - [plotfile-readers](plotfile-readers.md): plotfiles that all readers read alike.
 - [edge-example](edge-example.md): the design of the edge turbulence example.
 
