@@ -36,7 +36,10 @@ void transform_faces(const PatchStage& stage, Field field, const Link& link, con
   const Connection* connection = topology.find_transform(stage.get_location(), link);
   if (connection == nullptr) return;
   faces.limits.included = convert_to_ranges(box);
-  apply_transform(topology, *connection, stage.program.fields[field.index],
+  // These values are stored, so they must keep their bounds like prolonged ones.
+  FieldSpec spec = stage.program.fields[field.index];
+  spec.clamps_twist_shift = true;
+  apply_transform(topology, *connection, spec,
                   {field, false, link.direction[link.get_face_axis()] > 0, stage.get_geometry(), box, faces});
 }
 

@@ -168,5 +168,20 @@ TEST(SharedFaces, CrossAConnectionInTheFrameOfTheNewPatch) {
   EXPECT_EQ(std::vector(faces.begin(), faces.end()), (std::vector<double>{2, 3, 4, 5, 6, 7, 0, 1}));
 }
 
+TEST(SharedFaces, KeepTheirBoundsAcrossATwistShift) {
+  MeshOptions mesh{.root_patches = {1, 4}, .patch_cells = 8, .max_level = 2};
+  add_twist_connection(mesh, 0.5 / 8);
+  Simulation<2> simulation(mesh);
+  const Field field = simulation.add_field("b", {.face_axis = 1});
+  simulation.set_initializer([=](Region& region) {
+    region.for_each_face(1, [&](const Index& face) { region.write(field)(face) = face[0] < 4 ? 1 : 1e-6; });
+  });
+  simulation.set_refinement_criterion(create_random_criterion(5));
+  simulation.add_kernel("idle", [](Region&) {});
+  for (const StepSnapshot& step : run_simulation(simulation, 24)) {
+    ASSERT_GT(std::ranges::min(list_field_values(step, field)), 0);
+  }
+}
+
 }  // namespace
 }  // namespace nudge::mesh
