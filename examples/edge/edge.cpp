@@ -75,6 +75,7 @@ struct Model {
     };
     FieldOptions plasma{.halo_width = 2,
                         .component_count = kComponentCount,
+                        .limits_components_separately = true,
                         .wall = reflect_plasma,
                         .volume_weight = [get_length = settings.grid.line_length](const Point& center, const Point&) {
                           return get_length(center);

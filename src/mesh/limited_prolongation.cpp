@@ -191,8 +191,8 @@ class CellDivider {
     for (int face = 0; face < 2 * AxisCount; ++face) {
       const int normal = axes_[face / 2];
       const bool is_upper_face = face % 2 == 1;
-      const int depth = is_upper_face ? field_.owned_box.upper[normal] - 1 - cell[normal] : cell[normal];
       if (coarse_.faces[normal][is_upper_face] != FaceData::kFine) continue;
+      const int depth = is_upper_face ? field_.owned_box.upper[normal] - 1 - cell[normal] : cell[normal];
       if (depth > 0 && !(is_kernel_wall && normal != axis && depth < get_visible_depth(normal))) continue;
       const std::array halves = average_fine_layer(first_child, component, normal, is_upper_face, 2 * depth, axis);
       const double fine_difference = 2 * (bounds.include_value(halves[is_upper]) - halves[!is_upper]);

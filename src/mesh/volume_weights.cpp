@@ -72,17 +72,20 @@ void restrict_weighted_values(const FieldSpec& field, const PatchGeometry& geome
   if (!field.volume_weight) return;
   const double tolerance = conserves_integral ? compute_rescaling_tolerance(field, source) : 0;
   const PatchGeometry coarse_geometry = rescale_geometry(field, geometry, false);
+  std::array<std::ptrdiff_t, 8> child_offsets{};
+  int child_count = 0;
+  refine_box(field, get_cell_box({})).for_each_index([&](const Index& child) {
+    child_offsets[child_count++] = child[0] + child[1] * source.strides[1] + child[2] * source.strides[2];
+  });
   box.for_each_index([&](const Index& cell) {
     const ChildWeights weights(field, coarse_geometry, cell);
     const double factor = conserves_integral ? weights.compute_refinement_factor(tolerance) : 1;
-    const Box children = refine_box(field, get_cell_box(cell));
-    for (int component = 0; component < field.component_count; ++component) {
+    const double* children = source.get_address(refine_box(field, get_cell_box(cell)).lower);
+    ChildValues deviations{};
+    for (int component = 0; component < field.component_count; ++component, children += source.component_stride) {
       // A correction of the unweighted mean keeps a constant field exactly constant.
       double& mean = *target.get_address(cell, component);
-      ChildValues deviations{};
-      int count = 0;
-      children.for_each_index(
-          [&](const Index& child) { deviations[count++] = *source.get_address(child, component) - mean; });
+      for (int child = 0; child < child_count; ++child) deviations[child] = children[child_offsets[child]] - mean;
       mean = (mean + weights.compute_mean(deviations)) / factor;
     }
   });

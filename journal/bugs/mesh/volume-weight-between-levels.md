@@ -22,8 +22,19 @@ rescaled, since nothing conserves ghosts. The receiver takes the coarse patch's 
 beyond a periodic boundary can have a negative weight. The shift to the weighted mean moved into the limiter: the former second
 limiter read neighbours that a halo message does not have. Flux corrections and the midpoint of a subcycle were already right.
 
-**Cost.** `reference` of the cylinder example, 10 steps: 120.8 to 125.9 million instructions. The edge example, 6 steps: 967 to
-987 million, including the common limiter. The old figures are of a unity build, and the new ones are not.
+**Cost.** Millions of instructions of `reference` under callgrind, in unity builds of both versions, with all later fixes of the mesh library and
+the solvers. A first comparison with an ordinary build was misleading both ways: +35% for the shock tube, whose flux function is then not
+inlined, but only +4.3% for the cylinder and +2.1% for the edge example.
+
+| program | d32fc89 | with the fixes | child offsets computed once per restriction | components limited separately |
+|---|---|---|---|---|
+| `shock_tube`, 60 steps | 6,727 | 6,829 | 6,829 | |
+| `cylinder`, 30 steps | 231.6 | 248.1 | 247.3 | |
+| `edge`, 18 steps | 2,720 | 3,000 | 2,987 | 2,896 |
+
+The shock tube's increase is mostly in its flux function (75), which the [output check](unwritten-output.md) calls again once per level. The cylinder's
+is mostly the weights of ghost cells (9) and the limiter (2.4). In the edge example the common limiter took 101, the output check 63 and the weighted
+restriction 54. Its five components are unrelated, so it now sets `limits_components_separately`. The weights could be cached per link, which was not tried.
 
 **Not changed.** A plotfile's cells under a finer level hold plain averages. The exporter reads stored steps without the program, so it has
 no access to the function. The file also declares Cartesian coordinates, so its readers integrate with plain cell volumes, and only plain averages
