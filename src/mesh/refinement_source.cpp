@@ -83,9 +83,7 @@ void RefinementSourceOperation::pad_fields(const PatchStage& stage, TaskContext&
   for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
     const FieldSpec& spec = specs_[padded_fields_[slot].index];
     const Box padded_box = spec.get_padded_box();
-    const std::optional<InputView> walls = touches_kernel_wall(stage, padded_fields_[slot])
-                                               ? evaluate_walls(stage, task, wall_sources_[slot], views[slot])
-                                               : std::nullopt;
+    const std::optional<InputView> walls = evaluate_walls(stage, task, wall_sources_[slot], views[slot]);
     const std::size_t value_count = spec.count_values(padded_box);
     const std::span<double> values = view_as<double>(task.resize_block(
         stage.program.get_output_block(slot), (walls ? 2 : 1) * value_count * sizeof(double), Lifetime::kStep));

@@ -1,5 +1,6 @@
 #include "mesh/regrid_walls.h"
 
+#include "mesh/field_liveness.h"
 #include "mesh/walls.h"
 
 namespace nudge::mesh {
@@ -18,21 +19,6 @@ OutputView pad_with_nearest_values(const FieldSpec& field, const InputView& valu
   return padded;
 }
 
-}  // namespace
-
-std::vector<Field> list_wall_sources(const Program& program, Field field) {
-  const auto is_set = [](const BoundaryKernel& kernel) { return kernel != nullptr; };
-  if (std::ranges::none_of(program.fields[field.index].boundary_kernels, is_set)) return {};
-  std::vector<Field> sources{field};
-  for (std::size_t slot = 0; slot < sources.size(); ++slot) {
-    for (const Field input : program.fields[sources[slot].index].boundary_inputs) {
-      if (input.index >= program.fields.size()) throw Error("set_boundary_kernel got an input of another simulation");
-      add_handle(sources, input);
-    }
-  }
-  return sources;
-}
-
 bool touches_kernel_wall(const PatchStage& stage, Field field) {
   const FieldSpec& spec = stage.program.fields[field.index];
   for (int face = 0; face < 2 * spec.dimension_count; ++face) {
@@ -44,8 +30,25 @@ bool touches_kernel_wall(const PatchStage& stage, Field field) {
   return false;
 }
 
+}  // namespace
+
+std::vector<Field> list_wall_sources(const Program& program, Field field) {
+  const auto is_set = [](const BoundaryKernel& kernel) { return kernel != nullptr; };
+  if (std::ranges::none_of(program.fields[field.index].boundary_kernels, is_set)) return {};
+  std::vector<Field> sources{field};
+  for (std::size_t slot = 0; slot < sources.size(); ++slot) {
+    for (const Field input : program.fields[sources[slot].index].boundary_inputs) {
+      if (input.index >= program.fields.size()) throw Error("set_boundary_kernel got an input of another simulation");
+      if (input != field && !is_wall_input_in_regrid(program, field, input)) return {};
+      add_handle(sources, input);
+    }
+  }
+  return sources;
+}
+
 std::optional<InputView> evaluate_walls(const PatchStage& stage, const TaskContext& task,
                                         std::span<const Field> sources, const InputView& neighbors) {
+  if (sources.empty() || !touches_kernel_wall(stage, sources.front())) return std::nullopt;
   thread_local std::array<std::vector<double>, kMaxFieldCount> buffers;
   std::vector<PaddedField> padded_fields;
   for (const Field source : sources) {

@@ -81,7 +81,8 @@ TEST(BoundaryKernelSlope, IsKeptInRegridsAndGhostCells) {
 
 /// Refines once with a wall value that is a scalar times a temporary field, whose corner ghosts the kernel reads.
 /// Only steps up to `last_active_step` write that field and read ghost cells. Returns the values of all patches.
-std::vector<double> refine_with_inputs(std::uint64_t last_active_step, bool uses_wall_function = false) {
+std::vector<double> refine_with_inputs(std::uint64_t last_active_step, bool uses_wall_function = false,
+                                       bool reuses_input = false) {
   Simulation<2> simulation({.root_patches = {8, 2}, .patch_cells = 4, .max_level = 1, .boundaries = {Boundary::kWall}});
   FieldOptions options{.halo_width = 2, .corner_ghosts = true};
   if (uses_wall_function) options.wall = [](const WallGhost& ghost) { return 2 * kLayerBase - ghost.mirror_value; };
@@ -106,6 +107,8 @@ std::vector<double> refine_with_inputs(std::uint64_t last_active_step, bool uses
             .writes(input);
         simulation.add_kernel("read", [](Region&) {}).reads(field).reads(input);
       });
+  if (reuses_input)
+    simulation.add_kernel("reuse", create_profile_kernel(input, [](const Point&) { return -1; })).writes(input);
   return list_field_values(run_simulation(simulation, 2).back(), field);
 }
 
@@ -118,6 +121,10 @@ TEST(BoundaryKernelSlope, IsExtrapolatedIfTheStepHasNotWrittenAnInput) {
   EXPECT_GT(values.size(), 32 * 8);
   EXPECT_GT(std::ranges::min(values), kLayerBase);
   EXPECT_NE(values, refine_with_inputs(2));
+}
+
+TEST(BoundaryKernelSlope, IsExtrapolatedIfAnInputIsReusedForAnotherQuantity) {
+  EXPECT_EQ(refine_with_inputs(2, false, true), refine_with_inputs(0));
 }
 
 TEST(BoundaryKernelSlope, GivesAllPatchesEqualCornerGhosts) {

@@ -19,11 +19,10 @@ class StageFields {
   void inherit_options(Program& program) const;
   /// Extends the connection transforms of `options` from a state to its stages. The result refers to this object.
   [[nodiscard]] MeshOptions redirect_transforms(MeshOptions options) const;
-
- private:
   /// The fields from which `stage` derives, directly or through other stages, and that derive from no other.
   [[nodiscard]] std::vector<Field> list_original_states(Field stage) const;
 
+ private:
   std::map<std::uint32_t, std::vector<Field>> states_;  ///< By the index of the stage field.
 };
 

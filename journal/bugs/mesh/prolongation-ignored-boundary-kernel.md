@@ -23,6 +23,11 @@ silently disabled the fix (two tests fail without the change to the liveness), s
 written it, or the ghost value is not finite, the extrapolation remains. The field's own first layer of ghost cells is exact. Deeper ones,
 corners and those of inputs repeat the nearest cell, which matters only to a kernel with a stencil along the wall, and saves an exchange.
 
+**A reused input.** The first version ran the kernel on whatever its inputs held. A model tester overwrote a temporary input with another
+quantity after its last use at the wall, and a kernel that validates its input threw in 226 of 1,500 random programs. Now the kernel runs in a regrid
+only if each write of an input that can reach the regrid can also reach a reader of the ghost cells of the field or of its stages. Otherwise the
+extrapolation remains. A copy of the input at its last use would avoid that, at the price of a block and a copy in each regrid step; it was not tried.
+
 **Limit.** Across a connection with a twist-shift or a transform, and with `corner_ghosts` in patches of 2 cells, a halo has no fine cells
 in its frame. It then only extrapolates at a kernel's wall, as it does toward the face itself.
 
