@@ -10,6 +10,9 @@ constexpr double kMaxSmoothError = 1.0 / 32;
 /// As kMaxSmoothError, for monotone data at a wall. A half sine on 16 cells has less than half of it.
 constexpr double kMaxMonotoneError = 1.0 / 8;
 
+/// The relative rounding error that the third difference of linear data can collect in a run.
+constexpr double kRoundingError = 0x1p-42;
+
 /// `edge` is the cell at the face, and `stride` leads away from it.
 double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_count, bool is_wall) {
   if (cell_count < kMinExtrapolationCellCount) return edge[0];
@@ -38,7 +41,10 @@ double extrapolate_value(const double* edge, std::ptrdiff_t stride, int cell_cou
     // 0, 1, 1, 0 pass it exactly.
     constexpr double kTolerance = kMaxSmoothError * kMaxSmoothError * kMaxSmoothError;
     if (!is_monotone) return edge[0];
-    return add_to_edge(is_wall ? limit_change(kTolerance) : magnitude - max_error / kTolerance);
+    if (is_wall) return add_to_edge(limit_change(kTolerance));
+    // The division would amplify rounding errors in each regrid.
+    const double rounding_error = kRoundingError * (std::abs(edge[0]) + magnitude);
+    return add_to_edge(magnitude - std::max(max_error - rounding_error, 0.0) / kTolerance);
   }
   double monotone_change = is_monotone ? limit_change(kMaxMonotoneError) : 0;
   // A ramp that ends in a vacuum can pass the wider tolerance. A change of 2 |edge| gives 0 at the wall, and larger

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "mesh/edge_extrapolation.h"
 #include "mesh/testing/profiles.h"
 
 namespace nudge::mesh {
@@ -110,6 +111,14 @@ TEST(LimitedProlongation, AmplifiesNoRoundingErrorAtAWall) {
     EXPECT_LT(std::ranges::max(refine_profile(create_wall_mesh(patch_cells, 15), get_line, {}, 1e-9)[1]), 1e-14)
         << patch_cells;
   }
+}
+
+TEST(LimitedProlongation, AmplifiesNoRoundingErrorAtAPatchCorner) {
+  const FieldSpec field{{}, "u", 2, {{}, {4, 1, 1}}};
+  std::array values{0.0, 10.1, 10.2, 10.3 + 1e-14, 10.4};
+  const OutputView view = make_view(values.data(), {{-1, 0, 0}, {4, 1, 1}});
+  extrapolate_layer(field, make_input_view(view), view, 0, get_cell_box({-1, 0, 0}), false);
+  EXPECT_NEAR(values[0], 10, 1e-13);
 }
 
 }  // namespace

@@ -13,3 +13,8 @@ corners too raised the asymmetry of the 3D advection test to 1.26e-13, above its
 
 **Test.** `LimitedProlongation.KeepsItsBoundsWithFourCellsAtAWall`. Seen to fail when linked with the library of
 48feb99.
+
+**Rounding errors at corners.** That formula multiplied the third difference by 2^15, even if it was only rounding. One of about 7,500 random
+linear steady states then reached an error of 3e-5 in 64 steps with regrids. A third difference below 2^-42 of the value now counts as 0, which leaves the
+formula continuous. That seed and 3,000 around it stay below 1e-9 in 8 steps, and the 3D advection test keeps its limit.
+`AmplifiesNoRoundingErrorAtAPatchCorner` had 1.2e-9 before.
