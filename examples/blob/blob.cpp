@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <vector>
 
 namespace blob {
 namespace {
@@ -22,10 +23,44 @@ double compute_face_velocity(const InputView& potential, const Index& face, int 
 double compute_face_flux(const InputView& state, int component, const Index& face, int axis, double velocity,
                          double diffusion_speed) {
   const auto get_value = [&](int distance) { return state(shift_index(face, axis, distance), component); };
-  const double upwind_value = velocity > 0 ? (5 * get_value(-1) + 2 * get_value(0) - get_value(-2)) / 6
-                                           : (5 * get_value(0) + 2 * get_value(-1) - get_value(1)) / 6;
-  return velocity * upwind_value - diffusion_speed * (get_value(0) - get_value(-1));
+  const double from_lower = (5 * get_value(-1) + 2 * get_value(0) - get_value(-2)) / 6;
+  const double from_upper = (5 * get_value(0) + 2 * get_value(-1) - get_value(1)) / 6;
+  // A branch on the sign of `velocity` would keep the loop from vectorizing.
+  const double upward_velocity = 0.5 * (velocity + std::abs(velocity));
+  return upward_velocity * from_lower + (velocity - upward_velocity) * from_upper -
+         diffusion_speed * (get_value(0) - get_value(-1));
 }
+
+/// The fluxes through a patch's faces along `Axis`, divided by the cell size. Each is computed once for its two cells.
+template <int Axis>
+class FaceFluxes {
+ public:
+  FaceFluxes(const Region& region, const InputView& plasma, const InputView& potential, double diffusivity)
+      : row_size_(region.get_geometry().patch_cells + 1), values_(kComponentCount * row_size_ * row_size_) {
+    const double dx = region.get_geometry().cell_size[0];
+    region.for_each_face(Axis, [&](const Index& face) {
+      const double velocity = compute_face_velocity(potential, face, Axis, dx);
+#pragma GCC unroll 2
+      for (int component = 0; component < kComponentCount; ++component) {
+        values_[get_offset(face, component)] =
+            compute_face_flux(plasma, component, face, Axis, velocity, diffusivity / dx) / dx;
+      }
+    });
+  }
+
+  /// Returns `rate` plus what enters `cell`, minus what leaves it.
+  [[nodiscard]] double add_inflow(double rate, const Index& cell, int component) const {
+    return rate + values_[get_offset(cell, component)] - values_[get_offset(shift_index(cell, Axis, 1), component)];
+  }
+
+ private:
+  [[nodiscard]] std::ptrdiff_t get_offset(const Index& face, int component) const {
+    return (component * row_size_ + face[1]) * row_size_ + face[0];
+  }
+
+  std::ptrdiff_t row_size_;
+  std::vector<double> values_;
+};
 
 /// One stage of Heun's method: output = (1 - weight) state + weight (input + dt rate(input)).
 struct RungeKuttaStage {
@@ -70,40 +105,34 @@ struct Model {
     return std::clamp(settings.end_time - globals.get_scalar(time), 0.0, globals.get_reduction(stable_dt));
   }
 
-  [[nodiscard]] PlasmaState compute_rate(const InputView& plasma, const InputView& phi, const Index& cell,
-                                         double dx) const {
-    const double density_gradient =
-        (plasma(shift_index(cell, 1, 1), kDensity) - plasma(shift_index(cell, 1, -1), kDensity)) / (2 * dx);
-    PlasmaState rate{0, settings.sheath_conductivity * phi(cell) - density_gradient};
-    for (int axis = 0; axis < 2; ++axis) {
-      for (const int side : {0, 1}) {
-        const Index face = shift_index(cell, axis, side);
-        const double velocity = compute_face_velocity(phi, face, axis, dx);
-        for (int component = 0; component < kComponentCount; ++component) {
-          const double flux = compute_face_flux(plasma, component, face, axis, velocity, settings.diffusivity / dx);
-          rate[component] += (side == 0 ? flux : -flux) / dx;
-        }
-      }
-    }
-    return rate;
-  }
-
   void advance_stage(const RungeKuttaStage& stage, Region& region) const {
     const InputView initial = region.read(state);
     const InputView input = region.read(stage.input);
     const InputView phi = region.read(potential);
     const OutputView output = region.write(stage.output);
     const PatchGeometry& geometry = region.get_geometry();
-    const double dt = get_dt(region);
+    const double dx = geometry.cell_size[0], dt = get_dt(region);
+    const double conductivity = settings.sheath_conductivity, weight = stage.weight;
+    const FaceFluxes<0> x_fluxes(region, input, phi, settings.diffusivity);
+    const FaceFluxes<1> y_fluxes(region, input, phi, settings.diffusivity);
+    const auto advance_cell = [&](const Index& cell, const PlasmaState& source) {
+      const double density_gradient =
+          (input(shift_index(cell, 1, 1), kDensity) - input(shift_index(cell, 1, -1), kDensity)) / (2 * dx);
+      const PlasmaState drive{0, conductivity * phi(cell) - density_gradient};
+#pragma GCC unroll 2
+      for (int component = 0; component < kComponentCount; ++component) {
+        const double rate =
+            y_fluxes.add_inflow(x_fluxes.add_inflow(drive[component], cell, component), cell, component);
+        const double advanced = input(cell, component) + dt * (rate + source[component]);
+        output(cell, component) = (1 - weight) * initial(cell, component) + weight * advanced;
+      }
+    };
+    // A loop that may call a std::function does not vectorize.
+    if (!settings.source) return region.for_each_cell([&](const Index& cell) { advance_cell(cell, {}); });
     const double stage_time = region.get_scalar(time) + stage.time_fraction * dt;
     region.for_each_cell([&](const Index& cell) {
       const Point center = geometry.get_cell_center(cell);
-      const PlasmaState rate = compute_rate(input, phi, cell, geometry.cell_size[0]);
-      const PlasmaState source = settings.source ? settings.source(center[0], center[1], stage_time) : PlasmaState{};
-      for (int component = 0; component < kComponentCount; ++component) {
-        const double advanced = input(cell, component) + dt * (rate[component] + source[component]);
-        output(cell, component) = (1 - stage.weight) * initial(cell, component) + stage.weight * advanced;
-      }
+      advance_cell(cell, settings.source(center[0], center[1], stage_time));
     });
   }
 
