@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <vector>
 
 namespace edge {
 namespace {
@@ -62,6 +63,24 @@ struct Face {
   Index upper;
   Index lower;
   int axis;
+};
+
+/// The values of a function at a patch's cell centers. A loop that called the function itself would not vectorize.
+class CellSamples {
+ public:
+  CellSamples(const PatchGeometry& geometry, const PlasmaFunction& function) : shape_(geometry.patch_shape) {
+    const Box cells{{}, shape_};
+    values_.reserve(cells.count_indices());
+    cells.for_each_index([&](const Index& cell) { values_.push_back(function(geometry.get_cell_center(cell))); });
+  }
+
+  [[nodiscard]] double get_value(const Index& cell, int component) const {
+    return values_[cell[0] + std::ptrdiff_t{shape_[0]} * (cell[1] + shape_[1] * cell[2])][component];
+  }
+
+ private:
+  Index shape_;
+  std::vector<Plasma> values_;
 };
 
 /// The fields and the kernels.
@@ -184,22 +203,24 @@ struct Model {
     const double gradient = settings.background_gradient;
     const double normal_speed = settings.diffusivity / geometry.cell_size[Axis],
                  cross_speed = settings.diffusivity / geometry.cell_size[2 - Axis];
-    for (int component = 0; component < kComponentCount; ++component) {
-      region.for_each_face(Axis, [&](const Index& index) {
-        const Face face(index, Axis);
-        const auto get_value = [&](const Index& cell) { return *u.get_address(cell, component); };
-        const double tilt = settings.grid.get_tilt(geometry.get_cell_center(index)[1]);
-        const double diffusion = tilt * cross_speed * face.get_cross_difference(get_value, geometry.patch_shape[2]) -
-                                 (Axis == 0 ? 1 : 1 + tilt * tilt) * normal_speed * face.get_difference(u, component);
-        flux(index, component) = face.get_upwind_flux(u, component, get_drift(phi, g, geometry, face)) +
-                                 face.get_mean(g, kLength) * diffusion;
-      });
-    }
-    if (Axis == 0) return;
     region.for_each_face(Axis, [&](const Index& index) {
       const Face face(index, Axis);
-      flux(index, kDensity) += face.get_mean(g, kLength) * gradient * face.get_mean(phi);
-      flux(index, kVorticity) += face.get_mean(g, kLength) * face.get_mean(g, kCurvature) * face.get_mean_pressure(u);
+      const double tilt = settings.grid.get_tilt(geometry.get_cell_center(index)[1]);
+      const double drift = get_drift(phi, g, geometry, face), length = face.get_mean(g, kLength);
+      const auto get_flux = [&](int component) {
+        const auto get_value = [&](const Index& cell) { return *u.get_address(cell, component); };
+        const double diffusion = tilt * cross_speed * face.get_cross_difference(get_value, geometry.patch_shape[2]) -
+                                 (Axis == 0 ? 1 : 1 + tilt * tilt) * normal_speed * face.get_difference(u, component);
+        return face.get_upwind_flux(u, component, drift) + length * diffusion;
+      };
+      // g++ would not unroll so long a loop over the components, and the loop over the faces would not vectorize.
+      Plasma fluxes{get_flux(kDensity), get_flux(kVorticity), get_flux(kVelocity), get_flux(kTemperature),
+                    get_flux(kCurrent)};
+      if constexpr (Axis == 2) {
+        fluxes[kDensity] += length * gradient * face.get_mean(phi);
+        fluxes[kVorticity] += length * face.get_mean(g, kCurvature) * face.get_mean_pressure(u);
+      }
+      for (int component = 0; component < kComponentCount; ++component) flux(index, component) = fluxes[component];
     });
   }
 
@@ -225,16 +246,20 @@ struct Model {
     const InputView u = region.read(stage_inputs[stage]), advanced = region.read(output_field),
                     phi = region.read(potential), g = region.read(metric);
     const OutputView output = region.write(output_field);
-    const PatchGeometry& geometry = region.get_geometry();
+    const PatchGeometry geometry = region.get_geometry();
     const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
+    const double stage_length = kStageWeights[stage] * step_length, collision_rate = settings.collision_rate;
+    const CellSamples sources(geometry, settings.source);
+    for (int component = 0; component < kComponentCount; ++component) {
+      region.for_each_cell([&](const Index& cell) {
+        double rate = sources.get_value(cell, component);
+        if (component == kCurrent) rate -= collision_rate * u(cell, kCurrent);
+        output(cell, component) = advanced(cell, component) + stage_length * rate;
+      });
+    }
     const double particle_rate = region.reduce_cells(nudge::Sum{}, [&](const Index& cell) {
       const Point center = geometry.get_cell_center(cell);
-      Plasma rates = settings.source(center);
-      rates[kCurrent] -= settings.collision_rate * u(cell, kCurrent);
-      for (int component = 0; component < kComponentCount; ++component) {
-        output(cell, component) = advanced(cell, component) + kStageWeights[stage] * step_length * rates[component];
-      }
-      const double inflow = g(cell, kLength) * rates[kDensity];
+      const double inflow = g(cell, kLength) * sources.get_value(cell, kDensity);
       if (center[1] > dy && center[1] < 1 - dy) return inflow;
       return inflow -
              (u(cell, kDensity) * get_sound_speed(u(cell, kTemperature)) - get_sheath_current(u, phi, cell)) / dy;
