@@ -42,19 +42,18 @@ class GridFile {
     check_requirement(H5LTread_dataset_double(file_, name.c_str(), values.data()) >= 0 &&
                           std::ranges::all_of(values, [](double value) { return std::isfinite(value); }),
                       "finite numbers in '" + name + "'");
-    return [=](const nudge::mesh::Point& point) {
-      const auto find_position = [](double fraction, double count) {
-        return std::clamp(fraction * count - 0.5, 0.0, count - 1);
+    // Conversions between double and the unsigned hsize_t are slow.
+    const auto x_count = static_cast<int>(shape[0]), y_count = static_cast<int>(shape[1]);
+    return [=, x_size = static_cast<double>(x_count),
+            y_size = static_cast<double>(y_count)](const nudge::mesh::Point& point) {
+      const double x = std::clamp(point[0] / width * x_size - 0.5, 0.0, x_size - 1);
+      const double y = std::clamp(point[1] * y_size - 0.5, 0.0, y_size - 1);
+      const int i = static_cast<int>(x), j = static_cast<int>(y);
+      const auto interpolate_row = [&](int row) {
+        return interpolate_linearly(values[row * y_count + j], values[row * y_count + std::min(j + 1, y_count - 1)],
+                                    y - j);
       };
-      const double x = find_position(point[0] / width, static_cast<double>(shape[0]));
-      const double y = find_position(point[1], static_cast<double>(shape[1]));
-      const auto i = static_cast<hsize_t>(x), j = static_cast<hsize_t>(y);
-      const auto interpolate_row = [&](hsize_t row) {
-        return interpolate_linearly(values[row * shape[1] + j], values[row * shape[1] + std::min(j + 1, shape[1] - 1)],
-                                    y - static_cast<double>(j));
-      };
-      return interpolate_linearly(interpolate_row(i), interpolate_row(std::min(i + 1, shape[0] - 1)),
-                                  x - static_cast<double>(i));
+      return interpolate_linearly(interpolate_row(i), interpolate_row(std::min(i + 1, x_count - 1)), x - i);
     };
   }
 
