@@ -127,6 +127,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [loosened-tests](loosened-tests.md): a review of tests that changed with the balancer.
 - [command-line-review](command-line-review.md): using the commands from the manual alone.
 - [porting-from-the-manual](porting-from-the-manual.md): writing a program from the manual alone.
+- [manual-for-newcomers](manual-for-newcomers.md): a cylindrical model and a campaign from the manual alone.
 - [manual](manual.md): the structure of the manual.
 - [late-leads](late-leads.md): reports that were not investigated.
 - [unfinished-fixes](unfinished-fixes.md): commits in the history that are only drafts.
