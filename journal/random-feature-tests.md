@@ -31,17 +31,18 @@ The default seeds take 13 s of CPU time. `NUDGE_FIRST_SEED` and `NUDGE_SEED_COUN
 | The common limiter left a sum of fractions off by up to 0.085. | 77 of 300 |
 | A flux correction failed the step inside an attempt that `add_retry` then rejects. | 9 of 1,000 |
 | Stiff planes on a mesh refined along their normal lost up to 26% of their energy. | 2 of 2,000, one of them by 7% |
+| Repeated regrids of patches of 4 cells amplified the rounding errors of a linear state, to 3e-5 in 64 steps. | 2 of 7,500 |
 
-The last one shows that the default count is no proof. Run some thousands of seeds after a change to a transfer or a solver.
+The last two show that the default count is no proof. Run some thousands of seeds after a change to a transfer or a solver. About one seed
+in 10,000 still fails: on stiff planes (b = 1e9) the energy drifts by up to 6e-8, and the limit is 1e-8.
 
 ## Expectations that were wrong
 
 - A linear solution is not exact in a weighted elliptic solve: a face between levels mixes the coarse and fine conductances (errors near 1e-3).
   Those meshes use a constant.
-- A solve with b on cells is of first order at an inhomogeneous Neumann wall, where it takes the b of the adjacent cell. The error fell by
-  2.0 to 2.9 per doubling in 15 of 1,000 seeds. The test's b has no gradient there.
+- A solve with b on cells is probably of first order at an inhomogeneous Neumann wall, where it takes the b of the adjacent cell. The error fell by
+  1.5 to 2.9 per doubling in 15 of 1,000 seeds. The test's b has no gradient there.
 - An average is not exact if the weight varies along another, refined axis. It has a truncation error of up to 5e-3.
-- One seed of 2,000 kept a linear state only to 3e-11, in patches of 4 cells. The probable cause is the factor of 2^15 in the smoothness
-  test of `kLimited`.
 - On the coarsest meshes the error of transport fell by only 1.0 to 3.0 per doubling in 1% of the seeds. Three more doublings of 6 such seeds
   gave factors of 4.5 to 19, so the test tries one more before it fails.
+- I first took a linear state that was off by 3e-11 for rounding, and raised the limit to 1e-9. It was the start of the amplification above.

@@ -223,9 +223,8 @@ TEST(RandomTransport, KeepsALinearSteadyStateBetweenItsWalls) {
     RandomScheme scheme(mesh, field, options, get_diffusive_flux);
     scheme.add_update(get_diffusive_timestep(mesh));
 
-    // The smoothness test of kLimited multiplies rounding errors by 2^15 in patches of 4 cells.
-    EXPECT_LT(measure_max_error(mesh, mesh.run_steps(8).back(), field, solution), 1e-9);
-    EXPECT_LT(max_error, 1e-9);
+    EXPECT_LT(measure_max_error(mesh, mesh.run_steps(8).back(), field, solution), 1e-11);
+    EXPECT_LT(max_error, 1e-11);
   });
 }
 
