@@ -284,6 +284,16 @@ record_stop_signal() {
   until ((${is_signalled:-0})) && touch "$NUDGE_STOP_FILE"; do sleep 0.2; done
 }
 
+# On one host, no reboot can end a step alone. There the nodes start first, and stay step 0 for sattach and sstat.
+start_signal_recorder() {
+  {
+    while ((SLURM_JOB_NUM_NODES == 1)) &&
+      [[ $(squeue --steps --noheader --format=%j --jobs "$SLURM_JOB_ID") != *nodes* ]]; do sleep 0.5; done
+    run_on_hosts stop-signal "$script_host" bash -c "$(format_call record_stop_signal)"
+  } &
+  ((SLURM_JOB_NUM_NODES == 1)) || wait_for_step_start "$job_directory/listeners" 1 stop-signal
+}
+
 is_stop_requested() { [[ -e $NUDGE_STOP_FILE ]]; }
 
 # Prints a command for `bash -c` that calls the function $1. It does not depend on the campaign directory.
@@ -500,8 +510,7 @@ archive_former_job() (
 mkdir -p "$job_directory/listeners"
 # The nodes keep their directories and ports across the steps of this job. They stop at once if the file exists.
 export NUDGE_STOP_FILE=$job_directory/stop NUDGE_RESTARTABLE_STEP=1
-run_on_hosts stop-signal "$script_host" bash -c "$(format_call record_stop_signal)" &
-wait_for_step_start "$job_directory/listeners" 1 stop-signal
+start_signal_recorder
 
 restart_count=0 retry_count=0 archive_attempt_count=0 disk_step=$first_step
 if ((${SLURM_RESTART_COUNT:-0} > 0)); then archive_former_job || true; fi

@@ -144,10 +144,11 @@ def test_oom_kill_ends_only_one_node(four_hosts: SlurmCluster, tmp_path: Path) -
 
 
 def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:
-    """Returns the process id of each task of the job's last step, by rank."""
+    """Returns the process id of each task of the job's last step with several tasks, by rank."""
     rows = [line.split() for line in slurm.run_command("scontrol", "listpids", job_id).splitlines()[1:]]
     tasks = sorted((int(step), int(rank), int(pid)) for pid, _, step, _, rank in rows if (step + rank).isdigit())
-    return {rank: pid for step, rank, pid in tasks if step == tasks[-1][0]}
+    last_step = max((step for step, rank, _ in tasks if rank > 0), default=None)
+    return {rank: pid for step, rank, pid in tasks if step == last_step}
 
 
 def list_node_pids(slurm: SlurmCluster, host_index: int) -> list[int]:

@@ -51,6 +51,8 @@ with their test took 77 s, and 23 s with `KillWait=2`. A job without faults gets
 
 ## Wrong guesses
 
+- The step that records the signal took the number 0, which on one host had been that of the nodes, and an outside script relied on
+  that. On one host it now starts after them.
 - The first test of a reboot of the script's host lost everything. That was the test: when it killed the script, the kernel woke the stopped
   `srun` with SIGHUP, and `srun` killed the tasks. With the link down, as in a real reset, the nodes get Slurm's SIGTERM and archive.
 - One probe step for all hosts is not enough. A host that refuses the launch makes `srun` cancel the other tasks, possibly before their output.
