@@ -248,17 +248,18 @@ std::vector<NodeRow> list_node_rows(const DashboardSnapshot& snapshot) {
   return rows;
 }
 
-/// Oldest first. A pause has its reason, which names the unreachable nodes, in place of a name.
-Json list_events(const MemberHistory& members) {
-  std::multimap<Duration, std::pair<const char*, std::string>> events;
-  for (const MemberEvent& event : members.events)
-    events.emplace(event.time, std::pair(kEventNames.at(static_cast<int>(event.kind)), event.name));
+Json list_member_events(const MemberHistory& members) {
+  Json events = Json::array();
+  for (const auto& [time, kind, name, worker_count] : members.events)
+    events.push_back({{"time_s", to_seconds(time)}, {"kind", kEventNames.at(static_cast<int>(kind))}, {"name", name}});
+  return events;
+}
+
+Json list_pause_events(const MemberHistory& members) {
+  Json events = Json::array();
   for (const auto& [time, reason] : members.pause_events)
-    events.emplace(time, std::pair(reason.empty() ? "continued" : "paused", reason));
-  Json list = Json::array();
-  for (const auto& [time, event] : events)
-    list.push_back({{"time_s", to_seconds(time)}, {"kind", event.first}, {"name", event.second}});
-  return list;
+    events.push_back({{"time_s", to_seconds(time)}, {"reason", reason}});
+  return events;
 }
 
 std::string describe_run_state(const DashboardSnapshot& snapshot) {
@@ -303,7 +304,8 @@ Json build_dashboard_data(const DashboardSnapshot& snapshot) {
       {"expected_node_count", members.node_count + members.missing_count},
       {"missing_names", members.list_missing_names()},
       {"silent_names", snapshot.silent_names},
-      {"events", list_events(members)},
+      {"events", list_member_events(members)},
+      {"pause_events", list_pause_events(members)},
       {"copies_verified_within_s", cluster.copies_verified_within_s ? Json(*cluster.copies_verified_within_s) : Json()},
       {"min_copies", cluster.min_copies ? Json(*cluster.min_copies) : Json()},
       {"report", build_report(cluster.totals)},

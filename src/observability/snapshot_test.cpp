@@ -133,11 +133,9 @@ TEST(DashboardTest, ChartAndLegendAgreeOnTheAbsentWorkersAfterAPause) {
   EXPECT_NEAR(data["windows"][0]["lost_fractions"][5].get<double>(), 0.375, 1e-9);
 }
 
-TEST(DashboardTest, ListsPausesAmongTheEvents) {
-  EXPECT_EQ(build_data_after_loss()["events"], Json::parse(R"([
-      {"time_s": 50.0, "kind": "lost", "name": "n1"},
-      {"time_s": 50.0, "kind": "paused", "name": "Unreachable: n1."},
-      {"time_s": 70.0, "kind": "continued", "name": ""}])"));
+TEST(DashboardTest, ListsTheStartAndEndOfAPause) {
+  EXPECT_EQ(build_data_after_loss()["pause_events"],
+            Json::parse(R"([{"time_s": 50.0, "reason": "Unreachable: n1."}, {"time_s": 70.0, "reason": ""}])"));
 }
 
 }  // namespace

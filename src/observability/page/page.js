@@ -92,13 +92,15 @@ function renderSummary() {
 
 function renderEvents() {
   const namesByPrefix = new Map();
-  for (const {time_s: time, kind, name} of data.events) {
+  const pauses = data.pause_events.map(
+      ({time_s, reason}) => ({time_s, kind: reason ? "paused:" : "continued", name: reason}));
+  const events = [...data.events, ...pauses].sort((left, right) => left.time_s - right.time_s);
+  for (const {time_s: time, kind, name} of events) {
     const date = data.end_date_s ? `${formatDate(data.end_date_s - data.elapsed_s + time)}, ` : "";
-    const prefix = `${date}at ${formatTime(time, {begin_s: 0, end_s: data.elapsed_s})}: ${kind}` +
-        (kind === "paused" ? ":" : "");
+    const prefix = `${date}at ${formatTime(time, {begin_s: 0, end_s: data.elapsed_s})}: ${kind}`;
     namesByPrefix.set(prefix, [...namesByPrefix.get(prefix) ?? [], name]);
   }
-  getElement("event-section").hidden = data.events.length === 0;
+  getElement("event-section").hidden = events.length === 0;
   getElement("events").replaceChildren(
       ...[...namesByPrefix].reverse().map(([prefix, names]) => createElement("li", `${prefix} ${formatNames(names)}`)));
 }
