@@ -3,23 +3,62 @@
 #include <algorithm>
 
 namespace nudge {
+namespace {
+
+bool is_violated(const PatchReference& reference, std::size_t match_count) {
+  return reference.sender ? match_count == 0 : match_count > 1;
+}
+
+}  // namespace
+
+void StepIds::append_ids(const StepIds& other) {
+  patches.insert(patches.end(), other.patches.begin(), other.patches.end());
+  successors.insert(successors.end(), other.successors.begin(), other.successors.end());
+  references.insert(references.end(), other.references.begin(), other.references.end());
+}
+
+void StepIds::sort_ids() {
+  std::ranges::sort(patches);
+  std::ranges::sort(successors);
+}
+
+std::size_t StepIds::count_matches(const PatchReference& reference) const {
+  return std::ranges::equal_range(reference.sender ? patches : successors, reference.patch).size();
+}
+
+std::optional<PatchReference> StepIds::find_violated_reference() {
+  if (!references.empty()) sort_ids();
+  std::optional<PatchReference> lowest;
+  for (const PatchReference& reference : references) {
+    if (is_violated(reference, count_matches(reference))) lowest = std::min(lowest.value_or(reference), reference);
+  }
+  return lowest;
+}
+
+std::map<NodeId, StepIds> StepIds::split_by_owner(const std::function<NodeId(PatchId)>& find_owner) const {
+  std::map<NodeId, StepIds> parts;
+  for (const PatchId patch : patches) parts[find_owner(patch)].patches.push_back(patch);
+  for (const PatchId patch : successors) parts[find_owner(patch)].successors.push_back(patch);
+  for (const PatchReference& reference : references) parts[find_owner(reference.patch)].references.push_back(reference);
+  return parts;
+}
 
 void StepSummary::add_activation(ActivationId id, const Token& token, std::span<const ContributionSpec> rounds) {
   step_ = id.step;
   token_sum_ += token;
-  patches_.push_back(id.patch);
-  extend_id_range(id.patch, id.patch);
+  ids_.patches.push_back(id.patch);
+  are_ids_sorted_ = false;
   add_rounds(id.patch, rounds);
 }
 
 void StepSummary::add_successor(PatchId patch, bool is_spawned) {
-  successors_.push_back(patch);
-  extend_id_range(patch, patch);
-  if (is_spawned) references_.push_back({step_, patch, std::nullopt});
+  ids_.successors.push_back(patch);
+  are_ids_sorted_ = false;
+  if (is_spawned) ids_.references.push_back({step_, patch, std::nullopt});
 }
 
 void StepSummary::add_destination(PatchId destination, PatchId sender) {
-  references_.push_back({step_, destination, sender});
+  ids_.references.push_back({step_, destination, sender});
 }
 
 void StepSummary::add_merge_edge(MergeEdge edge) {
@@ -35,25 +74,28 @@ void StepSummary::merge_summary(const StepSummary& other) {
   if (!other.contributor_) return;
   step_ = other.step_;
   token_sum_ += other.token_sum_;
-  extend_id_range(other.first_id_, other.last_id_);
   if (!round_violation_) round_violation_ = other.round_violation_;
   add_rounds(*other.contributor_, other.rounds_);
   for (const MergeEdge edge : other.open_merges_) add_merge_edge(edge);
-  references_.insert(references_.end(), other.references_.begin(), other.references_.end());
-  patches_.insert(patches_.end(), other.patches_.begin(), other.patches_.end());
-  successors_.insert(successors_.end(), other.successors_.begin(), other.successors_.end());
+  has_omitted_references_ |= other.has_omitted_references_;
+  ids_.append_ids(other.ids_);
+  are_ids_sorted_ = false;
 }
 
 StepSummary StepSummary::create_report() {
-  std::vector<PatchReference> matches;
-  std::erase_if(references_, [&](const PatchReference& reference) {
-    matches.clear();
-    if (reference.sender) append_matches(reference, matches);
-    return !matches.empty();
-  });
+  StepSummary report = create_report_without_references();
+  report.has_omitted_references_ = has_omitted_references_;
+  report.ids_.references = ids_.references;
+  return report;
+}
+
+StepSummary StepSummary::create_report_without_references() {
+  std::erase_if(ids_.references,
+                [this](const PatchReference& reference) { return reference.sender && count_matches(reference) > 0; });
+  StepIds ids = std::exchange(ids_, {});
   StepSummary report = *this;
-  report.patches_ = std::vector<PatchId>();
-  report.successors_ = std::vector<PatchId>();
+  ids_ = std::move(ids);
+  report.has_omitted_references_ = has_references();
   return report;
 }
 
@@ -67,12 +109,12 @@ std::optional<std::string> StepSummary::find_violation() const {
 }
 
 void StepSummary::append_matches(const PatchReference& reference, std::vector<PatchReference>& matches) {
-  if (!std::exchange(are_ids_sorted_, true)) {
-    std::ranges::sort(patches_);
-    std::ranges::sort(successors_);
-  }
-  const auto found = std::ranges::equal_range(reference.sender ? patches_ : successors_, reference.patch);
-  matches.insert(matches.end(), found.size(), reference);
+  matches.insert(matches.end(), count_matches(reference), reference);
+}
+
+std::size_t StepSummary::count_matches(const PatchReference& reference) {
+  if (!std::exchange(are_ids_sorted_, true)) ids_.sort_ids();
+  return ids_.count_matches(reference);
 }
 
 void StepSummary::add_rounds(PatchId contributor, std::span<const ContributionSpec> rounds) {
@@ -91,12 +133,6 @@ void StepSummary::add_rounds(PatchId contributor, std::span<const ContributionSp
   }
 }
 
-void StepSummary::extend_id_range(PatchId first, PatchId last) {
-  first_id_ = std::min(first_id_, first);
-  last_id_ = std::max(last_id_, last);
-  are_ids_sorted_ = false;
-}
-
 void merge_summaries(StepSummaries& total, const StepSummaries& other) {
   for (const auto& [step, summary] : other) total[step].merge_summary(summary);
 }
@@ -106,14 +142,16 @@ std::optional<std::string> find_reference_violation(std::vector<PatchReference> 
   std::ranges::sort(references);
   std::ranges::sort(matches);
   for (const PatchReference& reference : references) {
-    const std::size_t match_count = std::ranges::equal_range(matches, reference).size();
-    if (reference.sender && match_count == 0) {
-      return fmt::format("patch {} sends to patch {}, which does not exist in step {}", *reference.sender,
-                         reference.patch, reference.step);
-    }
-    if (!reference.sender && match_count > 1) return describe_duplicate_id({reference.patch, reference.step + 1});
+    if (is_violated(reference, std::ranges::equal_range(matches, reference).size()))
+      return describe_violated_reference(reference);
   }
   return std::nullopt;
+}
+
+std::string describe_violated_reference(const PatchReference& reference) {
+  if (!reference.sender) return describe_duplicate_id({reference.patch, reference.step + 1});
+  return fmt::format("patch {} sends to patch {}, which does not exist in step {}", *reference.sender, reference.patch,
+                     reference.step);
 }
 
 std::string describe_duplicate_id(ActivationId id) {

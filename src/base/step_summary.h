@@ -1,6 +1,7 @@
 // The rules of the core API that span patches. The reference and the nodes both check them with this summary.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -30,6 +31,23 @@ struct PatchReference {
   NUDGE_FIELDS(step, patch, sender)
 };
 
+/// Ids of one step, and references to them.
+struct StepIds {
+  std::vector<PatchId> patches;
+  std::vector<PatchId> successors;  ///< The patches of the next step.
+  std::vector<PatchReference> references;
+  NUDGE_FIELDS(patches, successors, references)
+
+  [[nodiscard]] std::size_t get_entry_count() const { return patches.size() + successors.size() + references.size(); }
+  void append_ids(const StepIds& other);
+  void sort_ids();
+  /// The ids are sorted.
+  [[nodiscard]] std::size_t count_matches(const PatchReference& reference) const;
+  /// Returns the lowest one. The lists must have all occurrences of the ids that `references` name.
+  [[nodiscard]] std::optional<PatchReference> find_violated_reference();
+  [[nodiscard]] std::map<NodeId, StepIds> split_by_owner(const std::function<NodeId(PatchId)>& find_owner) const;
+};
+
 /// Describes some finished activations of one step. Its encoded size does not grow with their number, only with the
 /// spawns, merges and one-way messages among them.
 class StepSummary {
@@ -46,36 +64,34 @@ class StepSummary {
 
   /// Returns what other nodes need: no lists of patches, and no destinations that are among those patches.
   [[nodiscard]] StepSummary create_report();
+  /// As create_report, but without the references either. has_references tells whether there are any.
+  [[nodiscard]] StepSummary create_report_without_references();
   /// True if the summary includes every activation of the step.
   [[nodiscard]] bool is_complete() const;
   /// Nothing unless is_complete.
   [[nodiscard]] std::optional<std::string> find_violation() const;
 
-  [[nodiscard]] const std::vector<PatchReference>& get_references() const { return references_; }
-  /// False if no patch or successor has this id. Also works for a report.
-  [[nodiscard]] bool may_contain(PatchId patch) const { return first_id_ <= patch && patch <= last_id_; }
+  [[nodiscard]] const std::vector<PatchReference>& get_references() const { return ids_.references; }
+  [[nodiscard]] bool has_references() const { return has_omitted_references_ || !ids_.references.empty(); }
+  [[nodiscard]] const StepIds& get_ids() const { return ids_; }
   /// Appends `reference` once for each patch that it refers to. A report has none.
   void append_matches(const PatchReference& reference, std::vector<PatchReference>& matches);
 
-  NUDGE_FIELDS(step_, token_sum_, first_id_, last_id_, contributor_, rounds_, round_violation_, open_merges_,
-               references_)
+  NUDGE_FIELDS(step_, token_sum_, contributor_, rounds_, round_violation_, open_merges_, has_omitted_references_,
+               ids_.references)
 
  private:
   void add_rounds(PatchId contributor, std::span<const ContributionSpec> rounds);
-  void extend_id_range(PatchId first, PatchId last);
+  [[nodiscard]] std::size_t count_matches(const PatchReference& reference);
 
   Step step_;
   Token token_sum_;
-  PatchId first_id_{~std::uint64_t{0}};
-  PatchId last_id_;
   std::optional<PatchId> contributor_;  ///< The patch whose rounds_ all others must have too.
   std::vector<ContributionSpec> rounds_;
   std::optional<std::string> round_violation_;
   std::vector<MergeEdge> open_merges_;  ///< Sorted. Those of which only one end is included.
-  std::vector<PatchReference> references_;
-
-  std::vector<PatchId> patches_;
-  std::vector<PatchId> successors_;
+  bool has_omitted_references_ = false;
+  StepIds ids_;
   bool are_ids_sorted_ = false;
 };
 
@@ -86,6 +102,7 @@ void merge_summaries(StepSummaries& total, const StepSummaries& other);
 /// `matches` are the results of append_matches for `references`, over all activations.
 [[nodiscard]] std::optional<std::string> find_reference_violation(std::vector<PatchReference> references,
                                                                   std::vector<PatchReference> matches);
+[[nodiscard]] std::string describe_violated_reference(const PatchReference& reference);
 /// `id` is that of two activations.
 [[nodiscard]] std::string describe_duplicate_id(ActivationId id);
 [[nodiscard]] std::string describe_missing_contribution(PatchId patch, ReductionKey key);

@@ -88,7 +88,12 @@ class Node::Components final : public ControlObserver {
                  [this](ReductionKey key) {
                    const ResolvedReduction* result = engine.get_reducer().find_result(key);
                    return result == nullptr ? nullptr : &result->values;
-                 }},
+                 },
+             .find_owner = [this](ActivationId id) -> std::optional<NodeId> {
+               const Router& router = engine.get_router();
+               if (!router.has_table() || id.step > router.get_known_step()) return std::nullopt;
+               return router.find_owner(id);
+             }},
             options.max_checkpoint_interval, options.archive_timeouts)),
         trace(application),
         context{platform,

@@ -226,9 +226,9 @@ class NodeStorage final : public Storage {
   RecordSource source_{context_, store_, server_};
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }, callbacks_.on_modified_record};
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
-  CommitReporter reporter_{context_, callbacks_.find_reduction, [this](const StepReport& report) {
-                             auditor_.on_proposal(report.step, report.domain_count);
-                           }};
+  CommitReporter reporter_{
+      context_, callbacks_.find_reduction, callbacks_.find_owner,
+      [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
   SegmentCopier copier_{context_, store_, [this](const SegmentId& id) { return pruner_.request_compaction(id); }};
   Scrubber scrubber_{context_.platform.clock, store_};
   Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },

@@ -51,6 +51,8 @@ class Router {
   /// `table` is of this epoch.
   void set_table(TileTable table);
   [[nodiscard]] const TileTable& get_table() const { return table_; }
+  /// True once set_table has been called in this epoch.
+  [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
   /// The last step whose owners are known.
   [[nodiscard]] Step get_known_step() const { return known_step_; }
   /// The last step of any activation that this node has held or sent, or may have started.
@@ -106,7 +108,6 @@ class Router {
     absl::flat_hash_map<PatchId, std::vector<PatchMessage>> early_messages;  ///< By destination.
   };
 
-  [[nodiscard]] bool has_table() const { return table_.epoch == view_->get_epoch(); }
   void send_batch(NodeId peer, RouteBatch batch);
   void receive_batch(NodeId sender, RouteBatch batch);
   [[nodiscard]] std::map<NodeId, RouteBatch> route_traffic(const SentTraffic& traffic,

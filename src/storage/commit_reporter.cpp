@@ -29,17 +29,18 @@ void StepReport::merge_result(const StepReport& other) {
   if (!reduction_keys) reduction_keys = other.reduction_keys;
 }
 
-CommitReporter::CommitReporter(StorageContext& context, ReductionFinder find_reduction,
+CommitReporter::CommitReporter(StorageContext& context, ReductionFinder find_reduction, OwnerFinder find_owner,
                                std::function<void(const StepReport&)> on_proposal)
     : context_(context),
       find_reduction_(std::move(find_reduction)),
       on_proposal_(std::move(on_proposal)),
-      validator_(context, [this] { propose_complete_steps(); }),
-      reports_(context.messenger, context.tree,
-               {.on_root_update = std::bind_front(&CommitReporter::validate_step, this),
-                .accept_report = std::bind_front(&CommitReporter::accept_report, this),
-                .has_large_reports = true},
-               &context.platform.clock, kChildReportTimeout) {}
+      validator_(context, std::move(find_owner), [this] { propose_complete_steps(); }),
+      reports_(
+          context.messenger, context.tree,
+          {.on_root_update = std::bind_front(&CommitReporter::validate_step, this),
+           .accept_report = [this](Step step, NodeId child, const StepReport&) { return accept_report(step, child); },
+           .has_large_reports = true},
+          &context.platform.clock, kChildReportTimeout) {}
 
 void CommitReporter::on_view() {
   reports_.on_view();
@@ -98,9 +99,9 @@ void CommitReporter::report_synced_steps(
   reports_.forward_reports();
 }
 
-bool CommitReporter::accept_report(Step step, NodeId child, const StepReport& report) {
+bool CommitReporter::accept_report(Step step, NodeId child) {
   if (step <= context_.durable_step) return false;
-  validator_.set_child_report(step, child, report.work.summaries);
+  validator_.add_reporting_child(step, child);
   return true;
 }
 

@@ -27,7 +27,7 @@ struct StepReport {
 class CommitReporter {
  public:
   /// `on_proposal` is called on the root, with the whole cluster's report.
-  CommitReporter(StorageContext& context, ReductionFinder find_reduction,
+  CommitReporter(StorageContext& context, ReductionFinder find_reduction, OwnerFinder find_owner,
                  std::function<void(const StepReport&)> on_proposal);
 
   void on_view();
@@ -50,7 +50,7 @@ class CommitReporter {
     bool is_reported = false;
   };
 
-  [[nodiscard]] bool accept_report(Step step, NodeId child, const StepReport& report);
+  [[nodiscard]] bool accept_report(Step step, NodeId child);
   /// On the root.
   void validate_step(Step step);
   /// Nothing if a result has not arrived yet.

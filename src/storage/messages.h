@@ -40,6 +40,7 @@ enum class StorageMessage : std::uint8_t {
   kListingWaveReply,
   kLookupRequest,
   kLookupReply,
+  kForwardedIds,
   kScrubRequest,
   kScrubWaveReply,
   kDiscardSegment,

@@ -72,6 +72,10 @@ class WaitObserver {
 /// Returns the values of an uncommitted persistent reduction, or null if this node does not know them.
 using ReductionFinder = std::function<const Buffer*(ReductionKey)>;
 
+/// Returns the owner of the id's tile in an uncommitted step, or nothing while this epoch's owners of the step are
+/// unknown. All members get the same result within an epoch.
+using OwnerFinder = std::function<std::optional<NodeId>(ActivationId)>;
+
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
@@ -80,6 +84,7 @@ struct StorageCallbacks {
   /// For the archive's compression.
   std::function<BlockLayout(BlockId)> get_block_layout = [](BlockId) { return BlockLayout{}; };
   ReductionFinder find_reduction;
+  OwnerFinder find_owner;
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.

@@ -45,7 +45,13 @@ class StorageCluster::TestNode final : public ControlPlane {
       report_failure(
           fmt::format("modified step {}, {}", id.step, block ? fmt::format("block {}", *block) : "descriptor"));
     };
-    storage = create_storage(platform, messenger, *this, counters, {[] {}, on_modified_record});
+    const auto find_owner = [this](ActivationId id) -> std::optional<NodeId> {
+      if (!cluster_.log_.are_owners_known) return std::nullopt;
+      return view->get_id(static_cast<Rank>(id.patch.value % view->get_size()));
+    };
+    storage = create_storage(
+        platform, messenger, *this, counters,
+        {.on_congestion_change = [] {}, .on_modified_record = on_modified_record, .find_owner = find_owner});
   }
 
   void start(ControlObserver& /*observer*/) override {}

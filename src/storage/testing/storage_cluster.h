@@ -21,6 +21,7 @@ struct SharedLog {
   RunState state = RunState::kRunning;
   std::string failure;
   std::map<std::string, std::string> pause_reasons;  ///< By source.
+  bool are_owners_known = true;                      ///< The owner of an id has the rank `id % member_count`.
 };
 
 /// Each patch has a block that every step rewrites, and one of which a step rewrites one chunk.
