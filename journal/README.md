@@ -47,6 +47,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [slow-links](slow-links.md): late transfers between separate machines.
 - [message-counts](message-counts.md): sending fewer messages per step.
 - [route-compression](route-compression.md): compressing halos and moved patches.
+- [id-lookup](id-lookup.md): checking spawned ids at the owners of their tiles.
 - [tree-aggregator](tree-aggregator.md): one mechanism for all reports up the tree.
 
 ## Membership and recovery

@@ -20,7 +20,8 @@ Reused tags and rounds need no communication. `PatchExecution` keeps the sorted 
 Only two kinds of id are doubtful: spawned ones, and destinations that neither sent a message back nor are on the sender's
 node. The root looks them up in the subtrees whose id ranges include them, which adds a round trip to those commits alone and none to the
 computation. The reference builds the same `StepSummary`. The root's work grows with the spawns of a step and with one-way messages between nodes,
-so an application whose messages all go one way to distant patches sends it about 25 bytes for each.
+so an application whose messages all go one way to distant patches sends it about 25 bytes for each. [id-lookup](id-lookup.md) has since moved
+this lookup to the owners of the tiles.
 
 At first a duplicate id on 37 simulated nodes was reported as "two executions disagree": both twins sent halos in the next step
 before the commit was checked. Conflicting operators also failed the run before the earlier steps were committed. Both now wait for those steps.

@@ -12,4 +12,4 @@ A node forwards when every awaited source has reported. Where nodes without patc
 awaiting those that took no part in a finished round. That timeout used to run from the first unsent report, so a parent whose children finished over 70 ms sent four messages.
 
 Two aggregations stay apart. Telemetry has no rounds: it adds differences on a timer, across epochs. The lookups of `StepValidator` visit only the
-subtrees whose id ranges match, so that most steps need no message.
+subtrees that have reported, and also count the replies of other nodes ([id-lookup](id-lookup.md)).
