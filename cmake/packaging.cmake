@@ -7,6 +7,7 @@ install(TARGETS nudge EXPORT nudgeTargets INCLUDES DESTINATION ${CMAKE_INSTALL_I
 install(TARGETS nudge_program)
 install(PROGRAMS scripts/nudge-bundle scripts/nudge-launch TYPE BIN)
 install(DIRECTORY include/nudge TYPE INCLUDE)
+install(FILES scripts/campaign.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/nudge)
 install(DIRECTORY workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/nudge)
 install(DIRECTORY python DESTINATION ${CMAKE_INSTALL_DATADIR}/nudge PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs/ TYPE DOC)
