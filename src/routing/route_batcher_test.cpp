@@ -58,6 +58,27 @@ TEST(RouteBatcherTest, SendsEvenADeferrableBatchOnceItIsLarge) {
   EXPECT_EQ(pair.count_sent_batches(), 2);
 }
 
+TEST(RouteBatcherTest, SendsTheFirstReplyToAGatherInEachStageAtOnce) {
+  const BatchingPair pair;
+  const auto count_batches_for_fan_out = [&](MessageTag tag, std::uint64_t message_count) {
+    const std::int64_t initial_count = pair.count_sent_batches();
+    for (std::uint64_t index = 0; index < message_count; ++index) {
+      pair.get_batcher().add_message(pair.receiver.get_platform().process.get_node_id(),
+                                     {.destination = {.patch = {index}}, .tag = tag}, false);
+    }
+    pair.get_batcher().flush_due();
+    return pair.count_sent_batches() - initial_count;
+  };
+  for (std::uint32_t stage_index = 0; stage_index < 2; ++stage_index) {
+    pair.get_batcher().begin_stage({Step{1}, stage_index});
+    pair.get_batcher().flush_due();
+    EXPECT_EQ(count_batches_for_fan_out(1, 4), 0);
+    EXPECT_EQ(count_batches_for_fan_out(2, 4), 0);
+    EXPECT_EQ(count_batches_for_fan_out(3, 20), 1);
+    EXPECT_EQ(count_batches_for_fan_out(4, 20), 0);
+  }
+}
+
 TEST(RouteBatcherTest, SpendsBoundedIdleTimeOnEarlyFlushes) {
   BatchingPair pair;
   pair.get_batcher().set_idle(true);
