@@ -8,12 +8,31 @@
 #include <cmath>
 #include <numbers>
 
+#include "mesh/vector_loops.h"
+
 namespace nudge::mesh {
 namespace {
 
 /// The relative deviations from an affine function that count as rounding errors of a wall function.
 constexpr double kProbeTolerance = 1e-9;
 constexpr double kWallSolutionTolerance = 1e-13;
+
+constexpr double kMaxOperandValue = std::numeric_limits<double>::max();
+
+[[gnu::always_inline]] inline bool is_valid_operand(double value, double min_value) {
+  return (int{value >= min_value} & int{value <= kMaxOperandValue}) != 0;
+}
+
+/// Sets `output` to `factor` times `input`. Returns false if a result is not a valid operand.
+NUDGE_VECTOR_LOOPS bool scale_row(double factor, std::span<const double> input, double min_value,
+                                  double* __restrict output) {
+  std::size_t valid_count = 0;
+  for (std::size_t i = 0; i < input.size(); ++i) {
+    output[i] = factor * input[i];
+    valid_count += is_valid_operand(output[i], min_value) ? 1 : 0;
+  }
+  return valid_count == input.size();
+}
 
 double get_small_probe(double offset) { return -1 - std::abs(offset); }
 
@@ -145,11 +164,9 @@ void CollectiveOperation::declare_operands(const PatchStage& stage, StageBuilder
 void CollectiveOperation::load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role,
                                        const Operand& operand, const MutableArray& target, double scale,
                                        bool is_nonnegative) const {
-  constexpr double kMaxValue = std::numeric_limits<double>::max();
   const double factor = scale * operand.get_factor(OperandGlobals(stage, *this, &task));
-  const auto is_valid = [min_value = is_nonnegative ? 0 : -kMaxValue](double value) {
-    return value >= min_value && value <= kMaxValue;
-  };
+  const double min_value = is_nonnegative ? 0 : -kMaxOperandValue;
+  const auto is_valid = [&](double value) { return is_valid_operand(value, min_value); };
   const auto create_error = [&](double value, const Index& cell) {
     return Error(fmt::format("{} of '{}' is {:g} at index ({}), but must be finite{}", role, name, value / scale,
                              fmt::join(cell, ", "), is_nonnegative ? " and at least 0" : ""));
@@ -163,12 +180,10 @@ void CollectiveOperation::load_operand(const PatchStage& stage, const TaskContex
   const ConstArray source = view_component(
       view_field(stage.program.fields[field.index], task.read_block(get_current_block(field))), component, {});
   for_each_row(target.extents, [&](const Index& row) {
-    const double* input = &source[row];
     double* output = &target[row];
-    for (int i = 0; i < row_size; ++i) {
-      output[i] = factor * input[i];
-      if (!is_valid(output[i])) throw create_error(output[i], shift_index(row, 0, i));
-    }
+    if (scale_row(factor, std::span(&source[row], row_size), min_value, output)) return;
+    const double* invalid = std::find_if_not(output, output + row_size, is_valid);
+    throw create_error(*invalid, shift_index(row, 0, static_cast<int>(invalid - output)));
   });
 }
 

@@ -1,8 +1,10 @@
 #include "solvers/problem_properties.h"
 
+#include <bit>
 #include <cmath>
 #include <numeric>
 
+#include "mesh/vector_loops.h"
 #include "solvers/krylov.h"
 
 namespace nudge::mesh {
@@ -16,6 +18,19 @@ enum SurveySum : std::uint8_t { kLevelFaceCount, kSplitPlaneCount, kFirstPlaneSu
 constexpr double kNearlySingularShare = 0.1;
 /// A problem is stiff if its conductances differ by more than this factor, and the row sums do not exceed the largest.
 constexpr double kMaxContrast = 1e4;
+
+/// Ignores NaNs.
+NUDGE_VECTOR_LOOPS double find_max_magnitude(std::span<const double> values) {
+  // Magnitudes are ordered like their bits, and g++ vectorizes a maximum only of integers.
+  constexpr auto kInfinityBits = std::bit_cast<std::int64_t>(std::numeric_limits<double>::infinity());
+  std::int64_t max_bits = 0;
+  for (const double value : values) {
+    const std::int64_t bits = __builtin_bit_cast(std::int64_t, value) & INT64_MAX;
+    const std::int64_t number_bits = bits > kInfinityBits ? 0 : bits;
+    max_bits = number_bits > max_bits ? number_bits : max_bits;
+  }
+  return std::bit_cast<double>(max_bits);
+}
 
 }  // namespace
 
@@ -56,8 +71,7 @@ void subtract_from_planes(const PatchGrid& grid, std::span<const double> plane_v
 }
 
 int find_scale_index(std::span<const double> values) {
-  double magnitude = 0;
-  for (const double value : values) magnitude = std::max(magnitude, std::abs(value));
+  const double magnitude = find_max_magnitude(values);
   return magnitude == 0 ? -kMaxScaleIndex : std::clamp(std::ilogb(magnitude) / 64, -kMaxScaleIndex, kMaxScaleIndex);
 }
 
