@@ -7,6 +7,16 @@
 namespace nudge::mesh {
 namespace {
 
+/// This many lines advance together: enough for their divisions to overlap, and few enough for the L1 cache.
+constexpr int kStripLineCount = 16;
+
+/// Calls function(offset) for each line's cell at `depth`. The offset applies to the origin of every array.
+template <typename Function>
+void for_each_line(const LineEquations& equations, int depth, const Function& function) {
+  const auto layer = equations.sources.get_layer(equations.axis, false, depth);
+  layer.for_each_element([&](int p, int q, int) { function(&layer(p, q) - equations.sources.origin); });
+}
+
 Index get_end_extents(Index extents, int axis) {
   extents[axis] = 2;
   return extents;
@@ -58,7 +68,7 @@ void LineEquations::load_conductances(const PatchStage& stage, const Conductance
 
 /// Afterwards an inner cell's value is its source, minus its off_diagonals times the values at the ends of its line.
 /// Its diagonal is replaced by the result of propagate_magnitude, which is eliminated like the source.
-void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stage, ArrayPacker& record) const {
+void LineEquations::eliminate_inner_cells(std::string_view name) const {
   double* lower = off_diagonals[0].origin;
   double* upper = off_diagonals[1].origin;
   double* values = sources.origin;
@@ -66,13 +76,8 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
   double* sums = row_sums.origin;
   const std::ptrdiff_t stride = sources.strides[axis];
   const int last = sources.extents[axis] - 1;
-  // All lines advance together, so that their divisions overlap.
-  const auto for_each_line = [&](int depth, const auto& function) {
-    const auto layer = sources.get_layer(axis, false, depth);
-    layer.for_each_element([&](int p, int q, int) { function(&layer(p, q) - values); });
-  };
   for (int depth = 1; depth < last; ++depth) {
-    for_each_line(depth, [&](std::ptrdiff_t cell) {
+    for_each_line(*this, depth, [&](std::ptrdiff_t cell) {
       const double factor = depth == 1 ? 0 : lower[cell];
       const double magnitude = std::abs(center[cell]) + std::abs(factor * center[cell - stride]);
       if (depth > 1) {
@@ -91,7 +96,7 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
     });
   }
   for (int depth = last - 2; depth > 0; --depth) {
-    for_each_line(depth, [&](std::ptrdiff_t cell) {
+    for_each_line(*this, depth, [&](std::ptrdiff_t cell) {
       lower[cell] -= upper[cell] * lower[cell + stride];
       values[cell] -= upper[cell] * values[cell + stride];
       sums[cell] -= upper[cell] * sums[cell + stride];
@@ -99,10 +104,27 @@ void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stag
       upper[cell] *= -upper[cell + stride];
     });
   }
+}
+
+void LineEquations::reduce_to_ends(std::string_view name, const PatchStage& stage, ArrayPacker& record) const {
+  const auto [inner_axis, outer_axis] = get_tangential_axes(axis);
+  const int strip_width = std::max(1, kStripLineCount / sources.extents[inner_axis]);
+  for (Box strip{{}, sources.extents}; strip.lower[outer_axis] < sources.extents[outer_axis];
+       strip.lower[outer_axis] += strip_width) {
+    strip.upper[outer_axis] = std::min(strip.lower[outer_axis] + strip_width, sources.extents[outer_axis]);
+    select_box(strip).eliminate_inner_cells(name);
+  }
+  const double* lower = off_diagonals[0].origin;
+  const double* upper = off_diagonals[1].origin;
+  const double* values = sources.origin;
+  const double* center = diagonals.origin;
+  const double* sums = row_sums.origin;
+  const std::ptrdiff_t stride = sources.strides[axis];
+  const int last = sources.extents[axis] - 1;
   std::vector<LineEnd> ends;
   ends.reserve(2 * get_grid().count_layer_cells(axis));
   const auto add_ends = [&](int depth, std::ptrdiff_t step, const double* outward, const double* inward) {
-    for_each_line(depth, [&](std::ptrdiff_t cell) {
+    for_each_line(*this, depth, [&](std::ptrdiff_t cell) {
       LineEnd& end = ends.emplace_back(LineEnd{center[cell] + outward[cell], inward[cell], -outward[cell], values[cell],
                                                std::abs(center[cell]) + std::abs(outward[cell]), sums[cell]});
       if (last == 1) return;

@@ -39,6 +39,9 @@ struct LineEquations {
   /// Two cells thick. For the first and last cell of a line: how much of |diagonal| the wall's term has cancelled. The
   /// rest still has the rounding error of the whole.
   MutableArray cancelled_diagonals;
+
+ private:
+  void eliminate_inner_cells(std::string_view name) const;
 };
 
 }  // namespace nudge::mesh
