@@ -26,7 +26,7 @@ backup of written blocks for task replay, which `run` limits to 4 KiB in short t
 
 ## Design
 
-Not built unless [Results](#results) lists it. Each step can be merged alone, in this order. **All gains here are estimates.**
+Only step 1 is built; see [Results](#results). Each step can be merged alone, in this order. **All gains here are estimates.**
 
 | step | changes digests | needs | estimated gain |
 |---|---|---|---|
@@ -168,3 +168,62 @@ boundaries: first run all of it serially inside `GatheredLevel`, and go on only 
 more cycles. Summing the inner products at the leaders, and forwarding one copy of a reply's common part, can be merged before the rest.
 
 ## Results
+
+Step 1 and some local changes are built. Steps 2 to 9 are not. No change below alters a digest: each was compared with its parent, and
+blob also over 200 steps.
+
+The machine had 32 cores and a load of 30 to 65, so times differ by 20% between equal runs. Instructions are those of `reference` under
+cachegrind, including initialization: 6 steps of a blob with 4 x 4 roots of 64^2 cells, and 2 steps of the small edge. Times are CPU
+seconds of alternating `reference --threads 1` runs: 6 steps of `benchmark.toml`, and 12 of the small edge.
+
+### The examples
+
+| change, by itself | million instructions | seconds before | seconds after |
+|---|---|---|---|
+| blob: each face once, in loops that vectorize | 6,234 to 2,729 | 8.86, 7.74, 8.81 | 4.94, 5.48, 5.57 |
+| edge: the drift once per face, and the source in a loop of its own | 6,421 to 5,453 | 4.44, 3.99, 4.29 | 3.82, 3.76, 3.97 |
+| edge: grid tables indexed with `int` | 5,453 to 5,430 | 3.82, 3.76, 3.97 | 3.98, 4.22, 4.48 |
+
+The last row has no gain in time that could be measured, and its times are worse. It saves 14% of the instructions of the grid function.
+The volume weight does not depend on z, but the library calls it for every cell, in every flux update. That is about 6% of edge, and
+needs a way to declare the axes along which a weight varies. The shifts are in the mesh library, and are unchanged.
+
+What it took for g++ 12 to vectorize, which `-fopt-info-vec-missed` showed:
+
+| attempt | million instructions |
+|---|---|
+| blob: each face once, with a loop over `{kDensity, kVorticity}` and a choice of the upwind values; scalar | 3,414 |
+| with a counted loop and `-O3`; only the cell loop vectorizes | 2,860 |
+| with both upwind values and no choice; the face loops are still scalar | 2,921 |
+| **with `#pragma GCC unroll` on the loops over components**; `-O3` then gains 0.2%, and is not used | 2,729 |
+| edge: one face loop around a loop over the components, which is not unrolled; slower than 5 face loops | 7,572 |
+| with the pragma, which worked for the faces along x only | 6,222 |
+| with the source sampled first, and the terms along z in the same loop | 5,798 |
+| **with five calls of a lambda in place of the loop** | 5,453 |
+
+My wrong guess for the faces along z was the modulo that wraps z. The message "not suitable for strided load" meant an inner loop.
+Both examples are compiled for SSE2. A wider `-march` was not measured here.
+
+### The library
+
+| change, by itself | measure | before | after |
+|---|---|---|---|
+| The reply to a gather leaves at once | ms per step of the small blob on 8 *simulated* nodes, `fast`, 3 seeds | 63.3, 62.7, 63.2 | 60.6, 59.6, 59.9 |
+| | the same on `slow` | 466, 476, 463 | 464, 480, 458 |
+| | seconds for 120 steps on 4 real nodes, at a load of 65 | 7.59, 9.60, 11.11 | 7.99, 8.70, 9.79 |
+| Vector loops in `load_operand` and `find_scale_index` | their million instructions, in blob and in edge | 57 and 83 | 23 and 39 |
+| Lines are eliminated in strips of 16 | the elimination's share of edge in `perf`, % | 5.41, 5.34 | 4.24, 4.48 |
+
+So the library gained about 1% of blob's work and 2% of edge's, and 5% of blob's simulated step on one host. The real runs of the first
+change show nothing beyond their noise, and the estimate of 10 to 20% is not confirmed. The simulator charges no time for mesh tasks, so it
+should understate the wait. A prototype changed nothing for edge on 8 simulated nodes.
+
+`RouteBatcher` sees only remote messages, and no flag marks a reply. It takes 8 consecutive messages with one source and tag for one. A
+program on the core API may send one tag to 26 neighbors from every patch, which would flush after each task. So this flush happens at most
+once per stage. A node with several roots in one stage therefore hastens only the first reply, and a relay with few remote children none. A
+flag in `StageBuilder::sends` would be exact.
+
+### Against the goals
+
+The goals were 3.5 times for blob and 2.4 for edge on many cores, and 4 times BOUT++. On one core these changes give about 1.6 and 1.2.
+Neither the many-core suite nor BOUT++ was run. What remains of blob is mostly the solver and the cost of its tasks, which steps 3 to 7 address.
