@@ -103,7 +103,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [multigrid](multigrid.md): the elliptic solver, and operations along axes.
 - [line-pivoting](line-pivoting.md): tridiagonal lines that are not diagonally dominant.
 - [solved-components](solved-components.md): keeping relations between components that are solved one by one.
-- [solver-speed](solver-speed.md): where the solvers' time goes.
+- [solver-speed](solver-speed.md): where the solvers' time goes, faster plasma examples, and a design that is mostly not built.
 - [plotfile-readers](plotfile-readers.md): plotfiles that all readers read alike.
 - [edge-example](edge-example.md): the design of the edge turbulence example.
 
