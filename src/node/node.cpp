@@ -224,6 +224,8 @@ TraceRecorder& Node::get_trace_recorder() { return components_->trace; }
 
 const NodeCounters& Node::get_counters() { return components_->update_counters(); }
 
+const TileTable& Node::get_tile_table() const { return components_->engine.get_router().get_table(); }
+
 std::string Node::describe_waiting_tasks() const {
   return components_->dispatcher.describe_running_tasks() + components_->engine.describe_waiting_tasks();
 }

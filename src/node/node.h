@@ -19,6 +19,7 @@
 namespace nudge {
 
 class OriginSource;
+struct TileTable;
 
 struct NodeOptions {
   ControlOptions control;
@@ -67,6 +68,8 @@ class Node {
   [[nodiscard]] Storage& get_storage();
   [[nodiscard]] const NodeCounters& get_counters();
   [[nodiscard]] TraceRecorder& get_trace_recorder();
+  /// During NodeObserver::on_view it is still that of the previous epoch.
+  [[nodiscard]] const TileTable& get_tile_table() const;
   /// Names the running tasks, and a few of the oldest waiting tasks and what each waits for.
   [[nodiscard]] std::string describe_waiting_tasks() const;
 

@@ -8,15 +8,15 @@
 namespace nudge {
 namespace {
 
-/// An announcement costs a round trip, and a single loss is usually the fault of a machine.
-constexpr std::size_t kLossCountBeforeAnnouncements = 2;
 constexpr std::size_t kWitnessCount = 2;
-/// The lost node may have been this far ahead.
-constexpr std::uint64_t kAnnouncedExtraStepCount = 8;
 /// A task runs unannounced if no witness has replied by then.
 constexpr Duration kAnnouncementTimeout = std::chrono::milliseconds(500);
 /// After a loss, for the witnesses to log its tasks before one of them ends another node.
 constexpr Duration kPublicationDelay = std::chrono::seconds(1);
+
+bool is_compute_task(const ApplicationCall& call) {
+  return call.backup != nullptr && call.execution->get_graph().get_tasks()[call.task].kind == TaskKind::kCompute;
+}
 
 }  // namespace
 
@@ -49,42 +49,35 @@ FatalTaskDetector::~FatalTaskDetector() { CallScope::set_listener(nullptr); }
 
 void FatalTaskDetector::on_view(const ViewPointer& view) {
   const IncidentLog log = read_log_();
-  bool has_lost_member = false;
+  std::set<NodeId> lost_ids;
   if (view_) {
     for (const Member& member : view_->get_members()) {
       if (view->find_rank(member.id) || member.is_draining || log.has_reported_fault(member.id)) continue;
-      has_lost_member = true;
+      lost_ids.insert(member.id);
       publish_tasks_of(member, log);
     }
   }
   view_ = view;
   std::erase_if(running_tasks_, [&](const auto& entry) { return !view->find_rank(entry.first); });
-  if (has_lost_member) {
-    loss_steps_.push_back(std::max(node_.get_counters().computed_step, view->get_base_step() + 1));
-    last_loss_time_ = std::chrono::steady_clock::now();
-  }
-
   const std::size_t rank = view->find_rank(node_.get_messenger().get_self()).value_or(0);
   witnesses_.clear();
   for (std::size_t offset = 1; offset < view->get_size() && offset <= kWitnessCount; ++offset)
     witnesses_.push_back(view->get_members()[(rank + offset) % view->get_size()].id);
-  if (has_lost_member && loss_steps_.size() > kLossCountBeforeAnnouncements) {
-    const std::lock_guard guard(mutex_);
-    next_start_time_ = last_loss_time_ + kPublicationDelay;
-  }
-  update_announced_step();
+  if (lost_ids.empty()) return;
+  last_loss_time_ = std::chrono::steady_clock::now();
+  const Step step = std::max(node_.get_counters().computed_step, view->get_base_step() + 1);
+  const std::lock_guard guard(mutex_);
+  if (suspect_calls_.has_suspects()) next_start_time_ = last_loss_time_ + kPublicationDelay;
+  suspect_calls_.add_loss({std::move(lost_ids), node_.get_tile_table(), step});
+  if (suspect_calls_.has_suspects()) CallScope::set_listener(this);
 }
 
 void FatalTaskDetector::on_commit() {
-  if (!loss_steps_.empty()) update_announced_step();
-}
-
-void FatalTaskDetector::update_announced_step() {
+  if (suspect_calls_.get_loss_count() == 0) return;
   const Step committed_step = node_.get_control().get_status().committed_step;
-  std::erase_if(loss_steps_, [&](Step step) { return step + kAnnouncedExtraStepCount <= committed_step; });
-  const bool is_announcing = loss_steps_.size() >= kLossCountBeforeAnnouncements;
-  last_announced_step_ = is_announcing ? loss_steps_.back() + kAnnouncedExtraStepCount : Step{};
-  CallScope::set_listener(is_announcing ? static_cast<CallListener*>(this) : nullptr);
+  const std::lock_guard guard(mutex_);
+  suspect_calls_.on_commit(committed_step);
+  if (!suspect_calls_.has_suspects()) CallScope::set_listener(nullptr);
 }
 
 void FatalTaskDetector::publish_tasks_of(const Member& lost_member, const IncidentLog& log) {
@@ -110,10 +103,13 @@ void FatalTaskDetector::publish_tasks_of(const Member& lost_member, const Incide
 
 std::uint64_t FatalTaskDetector::on_call_begin(const ApplicationCall& call) {
   // The announcement needs the node lock.
-  if (host_.get_event_loop().get_lock().is_held_by_this_thread() || call.get_step() > last_announced_step_.load())
-    return 0;
-  RunningTask task{call.get_step(), call.describe_call(application_, true)};
+  if (host_.get_event_loop().get_lock().is_held_by_this_thread()) return 0;
   std::unique_lock guard(mutex_);
+  if (!suspect_calls_.contains_call(application_, {call.state.get_id(), call.get_step()}, is_compute_task(call)))
+    return 0;
+  guard.unlock();
+  RunningTask task{call.get_step(), call.describe_call(application_, true)};
+  guard.lock();
   const std::uint64_t serial = ++last_serial_;
   TimePoint start_time = next_start_time_;
   do {

@@ -1,7 +1,6 @@
 // Finds the task or other callback that ends its node without a report, as one that causes SIGKILL does.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -11,12 +10,13 @@
 #include "node/incident_log.h"
 #include "node/node.h"
 #include "platform/call_scope.h"
+#include "supervisor/suspect_calls.h"
 #include "transport/host.h"
 
 namespace nudge {
 
-/// After nodes were lost in two epochs before the same steps could commit, each node announces its tasks to two other
-/// members before they run. Those add the running tasks of a lost member to the IncidentLog.
+/// After nodes were lost in two epochs before the same steps could commit, each node announces its SuspectCalls to two
+/// other members before they run. Those add the running tasks of a lost member to the IncidentLog.
 class FatalTaskDetector final : private CallListener {
  public:
   /// All arguments must outlive it.
@@ -50,7 +50,6 @@ class FatalTaskDetector final : private CallListener {
   void announce_task(std::uint64_t serial, const RunningTask& task);
   void release_task(std::uint64_t serial, TaskRelease release);
   void publish_tasks_of(const Member& lost_member, const IncidentLog& log);
-  void update_announced_step();
 
   const Application& application_;
   Host& host_;
@@ -59,14 +58,12 @@ class FatalTaskDetector final : private CallListener {
   ViewPointer view_;
   std::vector<NodeId> witnesses_;
   std::map<std::uint64_t, std::vector<NodeId>> recipients_;  ///< By the serial of a running task of this node.
-  /// For each epoch that followed a loss, the last step that had begun here. Dropped a few commits after it.
-  std::vector<Step> loss_steps_;
   TimePoint last_loss_time_;
   TimePoint last_retry_time_;
   std::map<NodeId, std::map<std::uint64_t, RunningTask>> running_tasks_;  ///< By node and serial.
 
-  std::atomic<Step> last_announced_step_;
   std::mutex mutex_;
+  SuspectCalls suspect_calls_;  ///< Only the event loop changes it.
   std::condition_variable confirmation_;
   std::uint64_t last_serial_ = 0;
   /// The tasks that wait to run, by serial. Their value becomes the argument of release_task.
