@@ -124,15 +124,16 @@ Borrower::Borrower(const EngineContext& context, Engine& engine, const LoanCosts
 
 Borrower::~Borrower() = default;
 
-void Borrower::on_view(const View& view) {
+void Borrower::on_view(const View& view, const std::set<NodeId>& failed_peers) {
   const auto has_left = [&](NodeId owner) { return owner != NodeId{} && !view.find_rank(owner); };
   std::erase_if(queue_, [&](const auto& entry) { return has_left(entry.second.patch->owner); });
   std::erase_if(unsent_results_, [&](const auto& entry) { return has_left(entry.first); });
   std::erase_if(forwarded_tasks_, [&](const auto& entry) {
     const auto& [work, thief] = entry.second;
     if (has_left(work.patch->owner)) return true;
-    if (has_left(thief)) queue_.emplace(std::pair(work.task.priority, TimePoint::min()), work);
-    return has_left(thief);
+    const bool is_lost = has_left(thief) || failed_peers.contains(thief);
+    if (is_lost) queue_.emplace(std::pair(work.task.priority, TimePoint::min()), work);
+    return is_lost;
   });
   queued_seconds_ = 0;
   for (const auto& [priority, queued] : queue_) queued_seconds_ += queued.get_awaited_seconds();

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "engine/engine.h"
 #include "lending/loan_costs.h"
@@ -27,7 +28,8 @@ class Borrower {
   ~Borrower();
 
   /// Drops the tasks and results of owners that have left, and takes back those forwarded to a thief that has.
-  void on_view(const View& view);
+  /// Takes back the tasks of the thieves that have left, or are among `failed_peers`.
+  void on_view(const View& view, const std::set<NodeId>& failed_peers);
   void add_tasks(NodeId owner, LentPatch patch);
   void add_own_tasks(LentPatch patch) { add_tasks({}, std::move(patch)); }
   /// Lends borrowed tasks that have not started to `thief`, and returns their estimated seconds. Their results come

@@ -51,12 +51,17 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
     borrower_.relay_results(thief, message.results);
     loans_.add_results(thief, message.results);
   });
+  context.messenger.add_link_failure_handler([this](NodeId peer, const Address&, LinkFailure, const std::string&) {
+    if (view_ && view_->find_rank(peer)) failed_peers_.insert(peer);
+  });
 }
 
 void LoanScheduler::on_view(const ViewPointer& view) {
-  loans_.on_view(*view);
-  borrower_.on_view(*view);
+  loans_.on_view(*view, failed_peers_);
+  borrower_.on_view(*view, failed_peers_);
+  failed_peers_.clear();
   poll_.on_view(*view);
+  view_ = view;
   update_costs();
   rank_ = view->find_rank(context_.messenger.get_self()).value();
   is_active_ = view->get_members()[rank_].is_active();
@@ -202,6 +207,7 @@ void LoanScheduler::receive_request(NodeId thief, const StealRequest& request) {
 }
 
 void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
+  if (!view_ || !view_->find_rank(owner)) return;
   const double queued_seconds = estimate_queued_seconds();
   for (LentPatch& patch : message.patches) borrower_.add_tasks(owner, std::move(patch));
   context_.platform.executor.wake_worker();

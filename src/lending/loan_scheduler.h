@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -100,6 +101,9 @@ class LoanScheduler final : public TaskLender {
   AuditSampler audits_;
   LoadPoll poll_;
   RequestSchedule requests_;
+  ViewPointer view_;
+  /// The members whose links have failed in this epoch, perhaps with loans or results in transit.
+  std::set<NodeId> failed_peers_;
   std::optional<PartnerGraph> graph_;
   Rank rank_ = 0;
   bool is_active_ = true;

@@ -37,10 +37,10 @@ void LoanTable::add_results(NodeId thief, std::span<TaskResult> results) {
   close_completed_loans();
 }
 
-void LoanTable::on_view(const View& view) {
+void LoanTable::on_view(const View& view, const std::set<NodeId>& failed_peers) {
   for (auto& [id, loan] : std::exchange(loans_, {})) {
     loan.is_reliable = false;
-    if (view.find_rank(loan.thief) && loan.unapplied_count > 0) {
+    if (view.find_rank(loan.thief) && !failed_peers.contains(loan.thief) && loan.unapplied_count > 0) {
       loans_.emplace(id, std::move(loan));
       continue;
     }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -18,7 +19,8 @@ class LoanTable {
  public:
   LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs);
 
-  void on_view(const View& view);
+  /// Takes back the tasks of the thieves that have left, or are among `failed_peers`.
+  void on_view(const View& view, const std::set<NodeId>& failed_peers);
   /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second,
   /// and `busy_seconds` the work that it is known to have.
   void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, double busy_seconds);

@@ -3,6 +3,7 @@
 
 #include "lending/borrower.h"
 #include "lending/loan_plan.h"
+#include "simulator/degradation.h"
 #include "simulator/intercepted_application.h"
 #include "simulator/simulation_run.h"
 
@@ -91,6 +92,7 @@ class LoanTest : public testing::Test, private ClusterObserver {
   std::size_t node_count = 6;
   /// Called after each task that runs on a copy, on another machine than the patch's.
   std::function<void(Machine& thief, TaskContext&)> on_borrowed_task = [](Machine&, TaskContext&) {};
+  std::function<void()> on_owner_copy = [] {};  ///< Called after each backup or audit on the patch's machine.
   Machine* owner = nullptr;
   std::size_t borrowed_task_count = 0;
   std::vector<Duration> commit_times;
@@ -102,6 +104,7 @@ class LoanTest : public testing::Test, private ClusterObserver {
     const auto run_task = [this, &machine](const Application& inner, TaskContext& task) {
       inner.run_task(task);
       if (!is_running_task_copy()) owner = &machine;
+      if (is_running_task_copy() && owner == &machine) on_owner_copy();
       if (owner == nullptr || owner == &machine) return;
       ++borrowed_task_count;
       on_borrowed_task(machine, task);
@@ -173,6 +176,31 @@ TEST_F(LoanTest, AppliesEachTaskOnceWhicheverSideFails) {
     ASSERT_NE(failed_machine, nullptr);
     if (failed_machine->is_running() && failed_machine->is_paused()) failed_machine->resume();
     run->run_until_finished();
+  }
+}
+
+TEST_F(LoanTest, OwnerRunsFewBackupsForLoansThatCrossAnEpochChange) {
+  application.task_time = 400ms;
+  application.step_count = 4;
+  std::size_t backup_count = 0;
+  on_owner_copy = [&] { ++backup_count; };
+  for (Duration delay{}; delay < 6s; delay += 100ms) {
+    owner = nullptr;
+    start_run();
+    SimulatedCluster& cluster = run->get_cluster();
+    Simulator& simulator = cluster.get_simulator();
+    ASSERT_TRUE(simulator.run_until([&] { return cluster.get_acknowledged_step() == Step{1}; }, 1min));
+    const auto restore_link = degrade_machine(simulator, *owner, {.link_delay = 150ms});
+    simulator.run_for(delay);
+    backup_count = 0;
+    std::vector<Machine*> machines = cluster.list_running_machines();
+    std::erase(machines, owner);
+    std::erase(machines, &simulator.get_machine(cluster.find_coordinator().value()));
+    machines.front()->kill();
+    simulator.run_for(500ms);
+    restore_link();
+    run->run_until_finished();
+    EXPECT_LE(backup_count, 3) << "delay " << to_seconds(delay);
   }
 }
 

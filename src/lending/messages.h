@@ -42,8 +42,9 @@ struct LentPatch {
   NUDGE_FIELDS(encoded_execution, tasks, poison)
 };
 
+/// A loan outlasts an epoch, and so does its message.
 struct LoanMessage {
-  static constexpr MessageTraits kTraits{Protocol::kStealing, 2, Lane::kMigration};
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 2, Lane::kMigration, MessageScope::kAlways};
   std::vector<LentPatch> patches;
   NUDGE_FIELDS(patches)
 };
