@@ -131,6 +131,12 @@ void ClientService::on_view(const ViewPointer& view) {
   record_drained_members();
   view_ = view;
   progress_time_ = clock_.get_time();
+  // The links to a removed member are closed without a failure, and it answers no SessionQuery.
+  std::vector<NodeId> removed_ids;
+  for (const auto& [id, session] : sessions_) {
+    if (session.is_member && !view->find_rank(id)) removed_ids.push_back(id);
+  }
+  for (const NodeId id : removed_ids) close_session(id);
 }
 
 void ClientService::on_commit(const CommitRecord& /*commit*/) {
