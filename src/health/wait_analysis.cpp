@@ -28,6 +28,8 @@ constexpr int kMinSuspectRoundCount = 4;
 /// than this many, it must have cost kSecondsPerMissingRound more.
 constexpr int kLastingRoundCount = 7;
 constexpr double kSecondsPerMissingRound = 0.5;
+/// Beside a suspect, whose epoch is paid for, a node with this many rounds and a useless CPU is one too.
+constexpr int kMinSharingRoundCount = 2;
 /// Decays within 3 rounds.
 constexpr double kRejoinedLostSeconds = 0.25;
 /// The share of a node's lost time that a round without a loss keeps.
@@ -71,6 +73,7 @@ std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>&
   }
   std::erase_if(records_, [](const auto& entry) { return entry.second.lost_seconds <= 0; });
   std::vector<Suspect> suspects;
+  std::vector<Suspect> sharing_suspects;
   for (const auto& [node, loss_fraction] : loss_fractions) {
     NodeRecord& record = records_[node];
     record.lost_seconds += loss_fraction * seconds;
@@ -80,9 +83,15 @@ std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>&
     }
     const int missing_round_count = std::max(kLastingRoundCount - ++record.suspect_round_count, 0);
     if (record.suspect_round_count >= kMinSuspectRoundCount &&
-        record.lost_seconds > price_seconds + kSecondsPerMissingRound * missing_round_count)
+        record.lost_seconds > price_seconds + kSecondsPerMissingRound * missing_round_count) {
       suspects.push_back(create_suspect(node, record));
+    } else if (record.suspect_round_count >= kMinSharingRoundCount && record.lost_seconds > price_seconds &&
+               excesses_.at(node).contains(Resource::kCpu) &&
+               excesses_.at(node).at(Resource::kCpu).delay_ratio > kUselessSlowdown) {
+      sharing_suspects.push_back(create_suspect(node, record));
+    }
   }
+  if (!suspects.empty()) std::ranges::copy(sharing_suspects, std::back_inserter(suspects));
   std::ranges::stable_sort(suspects, std::greater{}, &Suspect::lost_seconds);
   return suspects;
 }

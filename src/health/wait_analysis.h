@@ -28,6 +28,7 @@ class WaitAnalyzer {
   void add_rejoined_node(NodeId node);
 
   /// Returns the active members that have by now cost more than `price_seconds`, the most costly first.
+  /// If there is one, the result also has those that would soon follow it, so that they share its epoch.
   [[nodiscard]] std::vector<Suspect> add_round(const std::map<NodeId, WaitSample>& samples, double price_seconds);
   /// Whether the delays of a degraded member in the last round would be clearly harmless under the typical load.
   [[nodiscard]] bool has_passed_probes(NodeId node) const { return !excesses_.contains(node); }
