@@ -60,12 +60,18 @@ void Balancer::on_first_table(TileTable table) {
   context_.set_table(std::move(table));
 }
 
-void Balancer::on_recovery_complete() {
+void Balancer::on_recovery_complete(const std::map<NodeId, NodeId>& substitutes) {
   if (tree_.parent) return;
   planner_ =
       create_planner(context_.policy_name, {context_.platform, context_.application, view_, settings_.final_step});
   if (!planner_) return send_decision({}, settings_.final_step);
-  send_decision(planner_->create_first_plan(context_.table.get_last_map()), context_.table.last_step);
+  TileMap map = context_.table.get_last_map();
+  if (!substitutes.empty())
+    map.replace_owners([&](NodeId owner) { return substitutes.contains(owner) ? substitutes.at(owner) : owner; });
+  Plan plan = planner_->create_first_plan(map);
+  if (map == context_.table.get_last_map()) return send_decision(std::move(plan), context_.table.last_step);
+  plan.map = std::move(map);
+  send_decision(std::move(plan), context_.table.last_step + 1);
 }
 
 void Balancer::send_decision(Plan plan, Step survey_step) {

@@ -38,8 +38,8 @@ class Balancer {
   void on_view(const ViewPointer& view, const RunSettings& settings);
   /// The first table of the epoch. No node has finished an activation of its last step.
   void on_first_table(TileTable table);
-  /// Every member has the first table.
-  void on_recovery_complete();
+  /// Every member has the first table. On the root, the keys of `substitutes` give their tiles to its values at once.
+  void on_recovery_complete(const std::map<NodeId, NodeId>& substitutes);
 
   /// The measured ratio of this node's elapsed time to that of a healthy node with the same work, beyond what the CPU
   /// times of its tasks show. Later surveys give it work in inverse proportion.

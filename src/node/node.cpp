@@ -113,7 +113,7 @@ class Node::Components final : public ControlObserver {
         lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
         recovery(context, engine, dispatcher, options.origin_source, options.policy == kDefaultPolicyName,
                  {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
-                  .on_complete = [this] { finish_recovery(); }}),
+                  .on_complete = [this](const auto& substitutes) { finish_recovery(substitutes); }}),
         deadlock_detector(context, engine, dispatcher) {
     if (!options.has_task_priorities) engine.get_core().get_queue().disable_priorities();
   }
@@ -176,10 +176,10 @@ class Node::Components final : public ControlObserver {
     return counters;
   }
 
-  void finish_recovery() {
+  void finish_recovery(const std::map<NodeId, NodeId>& substitutes) {
     engine.on_recovery_complete();
     dispatcher.update_idle_times();
-    balancer.on_recovery_complete();
+    balancer.on_recovery_complete(substitutes);
   }
 
   Platform platform;

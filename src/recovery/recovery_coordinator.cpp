@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "recovery/budget_placement.h"
+#include "recovery/degraded_handover.h"
 #include "recovery/tile_recovery.h"
 #include "storage/patch_gaps.h"
 
@@ -94,6 +95,7 @@ void RecoveryCoordinator::on_view(const ViewPointer& view) {
   own_activations_.clear();
   missing_order_count_ = 1;
   has_paused_run_ = false;
+  substitutes_.clear();
   benchmark_.cancel_benchmark();
   initial_patches_.cancel_creation();
 
@@ -109,6 +111,11 @@ void RecoveryCoordinator::on_view(const ViewPointer& view) {
       report.entries.push_back({held, self});
     }
   }
+  const Member& member = view->get_members()[tree_.rank];
+  const bool is_degraded = member.is_degraded() && !member.is_draining;
+  const std::uint64_t live_bytes = engine_.get_table().get_live_bytes();
+  if (std::exchange(was_degraded_, is_degraded) && is_degraded && live_bytes > 0)
+    report.overdue_bytes[self] = live_bytes;
   const bool has_placement = !report.table.maps.empty() || !proposed_table_.maps.empty();
   if (!allows_lattice_ || base_step_ != Step{} || has_placement) return report_records(std::move(report));
   benchmark_.start_benchmark(view->get_size(), [this, report](const BenchmarkResult& benchmark) mutable {
@@ -188,7 +195,14 @@ void RecoveryCoordinator::complete_reports() {
 void RecoveryCoordinator::assign_tiles(RecoveryReport report) {
   const PlannerContext planner_context{context_.platform, context_.application, view_};
   const TileTable former_table = report.table;
+  const auto overdue_bytes = report.overdue_bytes;
+  auto spare_bytes = report.spare_bytes;
   RecoveryResult result = recover_tiles(planner_context, base_step_, std::move(report), allows_lattice_);
+  for (const auto& [rank, entries] : result.entries) {
+    std::uint64_t& size_bytes = spare_bytes[view_->get_id(rank)];
+    for (const RecoveryEntry& entry : entries) size_bytes -= std::min(size_bytes, entry.size_bytes);
+  }
+  substitutes_ = choose_substitutes(*view_, overdue_bytes, spare_bytes);
   if (base_step_ != Step{}) return send_orders(std::move(result));
   proposal_request_.send_request(result.table, [=, this](BudgetReport budgets) mutable {
     // Small patches would use up the room that the large ones need.
@@ -313,7 +327,7 @@ void RecoveryCoordinator::complete_recovery() {
   context_.messenger.send_to_all(tree_.children, RecoveryComplete{view_->get_epoch()});
   own_activations_.clear();
   initial_patches_.clear();
-  callbacks_.on_complete();
+  callbacks_.on_complete(substitutes_);
 }
 
 }  // namespace nudge

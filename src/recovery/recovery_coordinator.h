@@ -21,7 +21,8 @@ class RecoveryCoordinator {
   struct Callbacks {
     /// Passes the epoch's first table on to the engine.
     std::function<void(TileTable)> on_table;
-    std::function<void()> on_complete;
+    /// On the root it gets the result of choose_substitutes.
+    std::function<void(const std::map<NodeId, NodeId>&)> on_complete;
   };
 
   /// Without `allows_lattice`, a run starts with a compact placement.
@@ -84,7 +85,9 @@ class RecoveryCoordinator {
   std::map<PatchId, ActivationSummary> own_activations_;  ///< Of the base step's successor.
   std::size_t missing_order_count_ = 0;                   ///< Acknowledgements, plus one until all orders are sent.
   std::function<void()> on_orders_done_;
-  RecoveryTally tally_;  ///< On the root.
+  RecoveryTally tally_;                   ///< On the root.
+  std::map<NodeId, NodeId> substitutes_;  ///< Likewise.
+  bool was_degraded_ = false;             ///< In the last view.
   bool has_paused_run_ = false;
 };
 

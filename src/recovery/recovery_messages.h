@@ -55,7 +55,9 @@ struct RecoveryReport {
   std::map<NodeId, std::uint64_t> spare_bytes;  ///< What each member's patches leave of its memory budget.
   TileTable proposed_table;  ///< The newest for which initial patches were created, if no table has followed it.
   std::vector<Rank> unlisted_ranks;  ///< Of the members that cannot read their share of the origin.
-  NUDGE_FIELDS(table, newest_step, entries, benchmark, spare_bytes, proposed_table, unlisted_ranks)
+  /// The size of the patches of each member that was degraded in the previous epoch too, and still has some.
+  std::map<NodeId, std::uint64_t> overdue_bytes;
+  NUDGE_FIELDS(table, newest_step, entries, benchmark, spare_bytes, proposed_table, unlisted_ranks, overdue_bytes)
 
   void merge_result(const RecoveryReport& other) {
     if (other.table.is_newer_than(table)) table = other.table;
@@ -63,6 +65,7 @@ struct RecoveryReport {
     newest_step = std::max(newest_step, other.newest_step);
     entries.insert(entries.end(), other.entries.begin(), other.entries.end());
     benchmark.merge_result(other.benchmark);
+    overdue_bytes.insert(other.overdue_bytes.begin(), other.overdue_bytes.end());
     unlisted_ranks.insert(unlisted_ranks.end(), other.unlisted_ranks.begin(), other.unlisted_ranks.end());
     spare_bytes.insert(other.spare_bytes.begin(), other.spare_bytes.end());
   }

@@ -208,6 +208,38 @@ TEST_F(DegradedClusterTest, NodeWithASlowLinkHandsOverWithoutAnEviction) {
   EXPECT_EQ(get_simulator().get_machine(2).get_incarnation_count(), 1U);
 }
 
+TEST_F(DegradedClusterTest, NodesThatBecomeSlowWithinSecondsAreExcludedInOneEpoch) {
+  start_cluster(12, 2);
+  const Epoch epoch = get_epoch();
+  for (const MachineIndex index : {3, 6, 9}) {
+    degrade_node(index, {.run_time = 3ms, .freeze_time = 15ms});
+    get_simulator().run_for(1s);
+  }
+  ASSERT_TRUE(wait_for_degraded_member());
+  wait_for_adaptation();
+  EXPECT_EQ(std::ranges::count_if(cluster_->get_newest_view()->get_members(), &Member::is_degraded), 3);
+  EXPECT_EQ(get_epoch(), epoch + 1);
+}
+
+TEST_F(DegradedClusterTest, DegradedNodeHandsOverAlthoughEpochsDiscardTheSurveys) {
+  start_cluster(8, 8);
+  degrade_node(3, {.run_time = 3ms, .freeze_time = 30ms});
+  ASSERT_TRUE(wait_for_degraded_member());
+  const auto count_tasks = [this] {
+    return SimulatedCluster::find_node(get_simulator().get_machine(3))->get_counters().tasks_executed;
+  };
+  const auto run_steps_with_restarts = [this](int step_count) {
+    for (int index = 0; index < step_count; ++index) {
+      get_simulator().get_machine(6).restart();
+      run_steps(1);
+    }
+  };
+  run_steps_with_restarts(5);
+  const std::uint64_t task_count = count_tasks();
+  run_steps_with_restarts(4);
+  EXPECT_EQ(count_tasks(), task_count);
+}
+
 TEST_F(DegradedClusterTest, DegradedNodeIsDrainedInOneEpoch) {
   keep_last_ = 0;  // So that the drain lasts for many rounds.
   start_cluster(5);
