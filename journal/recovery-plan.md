@@ -1,6 +1,6 @@
 # Plan: lose seconds to any failure, and need no operator
 
-Nothing in parts B to E is built. Their figures are from simulations and calculations of d32fc89, or are goals. Each numbered step builds,
+Only the selection of suspect calls in part A is built. Their figures are from simulations and calculations of d32fc89, or are goals. Each numbered step builds,
 passes the tests and can be merged alone. The order within a part matters; between parts, only C2 needs B1. Raise `kWireVersion` once per
 release in which a message changes. Time every step against its parent with one failure, two failures 0 to 5 s apart, and none.
 

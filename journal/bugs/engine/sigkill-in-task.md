@@ -13,3 +13,5 @@ lost member as incidents. One task on two lost nodes fails the run, [unless one 
 disks are intact. See also [the other callbacks](sigkill-in-callback.md).
 
 **Test.** `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes`.
+
+Since then, [only suspect calls](../../suspect-calls.md) are announced.
