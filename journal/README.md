@@ -33,6 +33,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [loan-price](loan-price.md): what a loan costs a slow node.
 - [link-costs](link-costs.md): measuring the cost of a message and a byte.
 - [degraded-nodes](degraded-nodes.md): taking work from a slow node.
+- [slow-node-epochs](slow-node-epochs.md): lost loans and interrupted handovers.
 - [stealing-policy](stealing-policy.md): the brokered policy of release 0.1.
 - [stealing-rounds](stealing-rounds.md): the cost of that policy's rounds.
 - [stealing-end-of-step](stealing-end-of-step.md): its idle time at the end of a step.
@@ -60,6 +61,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [log-generations](log-generations.md): restarting the log from disks.
 - [restart-rule](restart-rule.md): which disks suffice for that restart.
 - [recovery](recovery.md): one protocol for start, resume and failure.
+- [suspect-calls](suspect-calls.md): naming a fatal task without slowing the others.
 - [recovery-plan](recovery-plan.md): a design, not built, for recovery on many nodes.
 - [control-robustness](control-robustness.md): four gaps in the control plane's fault model.
 - [membership-structure](membership-structure.md): injectable timeouts and the phases of shutdown.
