@@ -41,8 +41,9 @@ Simulated, storage bytes per step of the busiest node:
 
 The second workload took 1.857 s before and 1.860 s after on 16 simulated nodes, and 1.929 s and 1.925 s on 128, with equal digests.
 
-Real, one run on a busy machine: 17 processes with 600 initial patches each, a regrid in every step, and a commit of 256 steps. Before, two runs
-had evictions and never committed. This one finished in 104 s without an eviction, and the root's peak memory was 0.98 times the median.
+Real, on a busy machine: 17 processes with 600 initial patches each, a regrid in every step, and a commit of 256 steps. Before, two runs
+had evictions and never committed. Two runs afterwards had no eviction. They took 104 s on about 7 cores and 199 s on 4, and the root's peak memory was 0.98
+and 1.03 times the median. The first had timers around the validator's calls:
 
 | longest call on any node | CPU time |
 |---|---|
@@ -52,6 +53,13 @@ had evictions and never committed. This one finished in 104 s without an evictio
 
 The last two grow with a node's patches, and not with the cluster. `StepWindow` makes a similar copy in the same callback as the last one, so that callback probably
 exceeds 50 ms. It was not timed as a whole.
+
+## The run that never committed again
+
+After its evictions, one of the earlier runs had idle workers for 10 minutes. That is probably a slow replay, and no deadlock. With a quarter of the patches,
+two nodes were stopped for 4 s each near step 200, one after the other. The first replay from step 0 took 10 s. The second took 156 s, nearly four times what 17 nodes
+had needed for all patches, and then the run went on. In a repeat, one node used 69% of a core, two used about 20%, and 14 were idle. No lookup had begun by then.
+Why the second replay is so much slower than the first was not found.
 
 ## What still goes to the root
 
