@@ -17,7 +17,6 @@ constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 constexpr std::size_t kChunkWordCount = kChunkSizeBytes / kWordBytes;
 /// The content is padded with zeros to whole groups of this many words.
 constexpr std::size_t kGroupWordCount = 16;
-constexpr std::size_t kAxisCount = 3;
 
 using ByteVector [[gnu::vector_size(kGroupWordCount)]] = std::uint8_t;
 using WordPair [[gnu::vector_size(2 * kWordBytes)]] = std::uint64_t;
@@ -142,42 +141,6 @@ void join_planes(const char* planes, std::size_t word_count, bool is_signed, std
   }
 }
 
-/// Replaces the words by their differences of `Order` at `stride`, or the inverse. The first layer stays as it is, and
-/// the second gets first differences.
-template <int Order, bool IsInverse>
-void transform_run(std::uint64_t* words, std::size_t word_count, std::size_t stride) {
-  const auto transform_line = [&]<typename Value>(std::size_t index, Value previous) {
-    Value slope{};
-    for (index += stride; index + sizeof(Value) / kWordBytes <= word_count; index += stride) {
-      const auto input = load_value<Value>(words + index);
-      const Value difference = IsInverse ? input + slope : input - previous;
-      previous = IsInverse ? previous + difference : input;
-      store_value<Value>(words + index, IsInverse ? previous : difference - slope);
-      if constexpr (Order == 2) slope = difference;
-    }
-  };
-  // Two lines share a vector only if they have the same length.
-  const bool has_pairs = stride % 2 == 0 && word_count % 2 == 0;
-  for (std::size_t index = 0; index < std::min(stride, word_count); index += has_pairs ? 2 : 1)
-    has_pairs ? transform_line(index, load_value<WordPair>(words + index)) : transform_line(index, words[index]);
-}
-
-/// No difference crosses the end of an axis, where the values jump.
-template <bool IsInverse>
-void transform_axes(std::span<std::uint64_t> words, const ChunkLayout& layout, int order) {
-  const std::array<std::size_t, kAxisCount + 1> strides{1, layout.row_stride, layout.plane_stride, 0};
-  for (std::size_t count = 0; count < kAxisCount && order > 0; ++count) {
-    const std::size_t axis = IsInverse ? kAxisCount - 1 - count : count;
-    const std::size_t period = strides[axis + 1];
-    std::size_t end = period == 0 ? words.size() : period - layout.first_index % period;
-    for (std::size_t begin = 0; begin < words.size(); begin = std::exchange(end, end + period)) {
-      const std::size_t word_count = std::min(end, words.size()) - begin;
-      order == 1 ? transform_run<1, IsInverse>(&words[begin], word_count, strides[axis])
-                 : transform_run<2, IsInverse>(&words[begin], word_count, strides[axis]);
-    }
-  }
-}
-
 /// `output` has room for ZSTD_compressBound, which exceeds LZ4's. Returns the stored size.
 std::size_t compress_plane(PlaneCodec codec, std::span<const char> plane, char* output, CodecWorkspace& workspace) {
   const std::size_t capacity = ZSTD_compressBound(plane.size());
@@ -225,7 +188,7 @@ ConstBytes decode_frame(ConstBytes frame, const Hash128& hash, CodecWorkspace& w
     rest = rest.subspan(size_bytes);
   }
   join_planes(workspace.planes.data(), words.size(), header.difference_order > 0, words.data());
-  transform_axes<true>(words, header.layout, header.difference_order);
+  sum_differences(words, header.layout, header.difference_order);
   const ConstBytes content = std::as_bytes(words).first(content_bytes);
   return hash_bytes(content) == hash ? content : ConstBytes();
 }
@@ -250,7 +213,7 @@ Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncodi
   const std::span words(workspace.words.data(), count_padded_words(content.size()));
   std::ranges::fill(words.last(kGroupWordCount), 0);
   std::memcpy(words.data(), content.data(), content.size());
-  transform_axes<false>(words, layout, encoding.difference_order);
+  compute_differences(words, layout, encoding.difference_order);
   split_planes(words.data(), words.size(), encoding.difference_order > 0, workspace.planes.data());
 
   FrameHeader header{static_cast<std::uint16_t>(content.size() - 1), encoding.difference_order, 0, layout};

@@ -4,21 +4,14 @@
 #include <array>
 
 #include "base/patch_record.h"
+#include "storage/chunk_transform.h"
 
 namespace nudge {
 
 /// A chunk is read as 64-bit words, and byte plane k has byte k of each.
 inline constexpr std::size_t kBytePlaneCount = sizeof(std::uint64_t);
-inline constexpr std::uint8_t kMaxDifferenceOrder = 2;
 
 enum class PlaneCodec : std::uint8_t { kNone, kLz4, kZstd };
-
-/// The position of a chunk in its array, in words. A zero stride stands for a missing axis.
-struct ChunkLayout {
-  std::uint16_t row_stride = 0;
-  std::uint16_t plane_stride = 0;
-  std::uint16_t first_index = 0;  ///< Modulo the larger stride.
-};
 
 struct ChunkEncoding {
   std::uint8_t difference_order = 0;  ///< Along each axis.
