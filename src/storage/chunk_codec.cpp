@@ -152,7 +152,8 @@ std::size_t compress_plane(PlaneCodec codec, std::span<const char> plane, char* 
   }
   // LZ4 reports an error as zero, and Zstandard as a very large size.
   if (size_bytes > 0 && size_bytes < plane.size()) return size_bytes;
-  std::ranges::copy(plane, output);
+  // g++ 12 compiles std::ranges::copy to a loop over single bytes here.
+  std::memcpy(output, plane.data(), plane.size());
   return plane.size();
 }
 
