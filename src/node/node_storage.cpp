@@ -118,7 +118,7 @@ class NodeStorage final : public Storage {
   void finish_step(Step step, const FinishedWork& work,
                    std::optional<std::vector<ReductionResult>> reductions) override {
     reporter_.finish_step(step, work, std::move(reductions));
-    flush_scheduler_.finish_step(step, is_congested_);
+    flush_scheduler_.finish_step(step, is_congested_ || writer_.is_flush_urgent(step));
   }
 
   [[nodiscard]] std::uint64_t get_chunk_generation() const override { return writer_.get_chunk_generation(); }

@@ -5,6 +5,7 @@
 #include "storage/retention.h"
 #include "storage/storage.h"
 #include "storage/timeout_disk.h"
+#include "storage/write_limits.h"
 
 namespace nudge {
 
@@ -24,6 +25,9 @@ struct StorageContext {
   Retention retention;
 
   [[nodiscard]] bool is_root() const { return view && !tree.parent; }
+  [[nodiscard]] WriteLimits get_write_limits() const {
+    return choose_write_limits(platform.executor.get_worker_count());
+  }
   [[nodiscard]] bool has_run_ended() const {
     const RunState state = control.get_status().state;
     return state == RunState::kFinished || state == RunState::kFailed;

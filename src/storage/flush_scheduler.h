@@ -16,7 +16,7 @@ class FlushScheduler {
 
   /// Flushes, and measures the steps anew.
   void on_view();
-  /// `is_urgent` if the engine may be waiting for the commit.
+  /// `is_urgent` if the engine may be waiting for the commit, or grouping would save nothing.
   void finish_step(Step step, bool is_urgent);
 
  private:

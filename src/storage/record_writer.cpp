@@ -9,11 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A group is sent before its step ends once it has this much data. The burst delays this node's halos.
-constexpr std::uint64_t kGroupTargetBytesPerWorker = 32 << 20;
-/// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
-constexpr std::uint64_t kMaxHeldBytesPerWorker = 256 << 20;
-/// Below that limit, the records may hold the oldest step and this much.
+/// Below WriteLimits::max_held_bytes, the records may hold the oldest step and this much.
 constexpr std::uint64_t kExtraHeldBytes = 12 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
 /// The last usable disk of a failure domain counts as unwritable after this multiple of a slow replica's timeout.
@@ -115,7 +111,7 @@ void RecordWriter::add_record(PatchRecord record) {
     held_bytes_ += chunk.data.size();
   }
   group.records.push_back(std::move(record));
-  if (group.data_bytes >= kGroupTargetBytesPerWorker * get_worker_count()) {
+  if (group.data_bytes >= context_.get_write_limits().group_bytes) {
     group.is_flushed = true;
     send_flushed_groups();
   }
@@ -151,7 +147,12 @@ bool RecordWriter::is_congested() const {
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first == groups_.begin()->first; ++entry) {
     oldest_step_bytes += entry->second.data_bytes;
   }
-  return held_bytes_ > std::min(oldest_step_bytes + kExtraHeldBytes, kMaxHeldBytesPerWorker * get_worker_count());
+  return held_bytes_ > std::min(oldest_step_bytes + kExtraHeldBytes, context_.get_write_limits().max_held_bytes);
+}
+
+bool RecordWriter::is_flush_urgent(Step step) const {
+  const auto [first, end] = groups_.equal_range(step);
+  return context_.get_write_limits().flushes_large_steps && first != end && first->second.is_flushed;
 }
 
 std::uint64_t RecordWriter::count_unsynced_bytes() const {

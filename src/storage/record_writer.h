@@ -26,6 +26,8 @@ class RecordWriter {
   /// Nothing until all added records of `step` are synced on 3 members. Then the fewest failure domains of any of them.
   [[nodiscard]] std::optional<std::uint32_t> count_synced_domains(Step step) const;
   [[nodiscard]] bool is_congested() const;
+  /// See WriteLimits::flushes_large_steps.
+  [[nodiscard]] bool is_flush_urgent(Step step) const;
   [[nodiscard]] std::uint64_t get_chunk_generation() const { return chunk_generation_; }
 
  private:
@@ -43,7 +45,6 @@ class RecordWriter {
     [[nodiscard]] bool is_synced() const { return segment && segment->get_synced_offset() >= end_offset; }
   };
 
-  [[nodiscard]] std::uint64_t get_worker_count() const { return context_.platform.executor.get_worker_count(); }
   void send_flushed_groups();
   void append_flushed_groups();
   /// Null if too few disks are writable.

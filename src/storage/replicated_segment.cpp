@@ -16,8 +16,6 @@ using namespace std::chrono_literals;
 /// an eighth of a step, so that a node's 2 outgoing and 2 incoming windows hold half of its state.
 constexpr std::uint64_t kMinWindowBytes = 5 << 20;
 constexpr std::uint64_t kMaxWindowBytes = 12 << 20;
-/// Passing smaller pieces through 2 links and a disk costs more than copying them once.
-constexpr std::uint64_t kMinMeanPieceBytes = 16 << 10;
 /// Messages of nearly the size of the window fragment the shared memory of a local link to twice that size. The
 /// memory bound has room for that only if the steps are large enough to raise the window above kMinWindowBytes.
 constexpr std::uint64_t kMessageTargetBytes = 1 << 20;
@@ -79,7 +77,7 @@ void ReplicatedSegment::send_batches() {
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
     if (sent_offset_ > synced_offset_ && batch.end_offset > synced_offset_ + window_bytes) break;
-    if (batch.end_offset - sent_offset_ < kMinMeanPieceBytes * batch.bytes.size())
+    if (batch.end_offset - sent_offset_ < context_.get_write_limits().min_mean_piece_bytes * batch.bytes.size())
       batch.bytes = {copy_to_aligned_buffer(batch.bytes)};
     sent_offset_ = batch.end_offset;
   }

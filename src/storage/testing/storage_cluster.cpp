@@ -129,14 +129,13 @@ class StorageCluster::TestNode final : public ControlPlane {
 };
 
 StorageCluster::StorageCluster(std::size_t node_count, const PatchLayout& layout, const RunSettings& settings,
-                               bool has_archive)
+                               bool has_archive, std::size_t worker_count)
     : node_count_(node_count), layout_(layout), is_draining_(node_count) {
   log_.settings.keep_last = settings.keep_last;
   log_.settings.keep_every = settings.keep_every;
   for (std::size_t index = 0; index < node_count; ++index) {
-    simulator_.add_machine({.has_archive = has_archive}).start([this, index](const Platform& platform) {
-      return std::make_shared<TestNode>(*this, platform, index);
-    });
+    simulator_.add_machine({.worker_count = worker_count, .has_archive = has_archive})
+        .start([this, index](const Platform& platform) { return std::make_shared<TestNode>(*this, platform, index); });
   }
   start_epoch();
 }

@@ -35,7 +35,7 @@ struct PatchLayout {
 class StorageCluster {
  public:
   explicit StorageCluster(std::size_t node_count, const PatchLayout& layout = {}, const RunSettings& settings = {},
-                          bool has_archive = false);
+                          bool has_archive = false, std::size_t worker_count = 1);
 
   /// With the running nodes as members. Node 0 is the root while it runs.
   void start_epoch();

@@ -1,0 +1,31 @@
+// How far a node overlaps storing with computing. See journal/commit-pipeline.md.
+#pragma once
+
+#include <cstdint>
+
+namespace nudge {
+
+struct WriteLimits {
+  /// True if a step whose first group has been sent is flushed when it ends, without waiting for a group commit.
+  bool flushes_large_steps;
+  /// A group of records is sent before its step ends once it has this much data.
+  std::uint64_t group_bytes;
+  /// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
+  std::uint64_t max_held_bytes;
+  /// A batch of smaller pieces is copied once, under the node lock, instead of passing them through 2 links and a disk.
+  std::uint64_t min_mean_piece_bytes;
+};
+
+/// With few workers, sending takes the cores from the computation and delays the halos, so it waits for the step's end.
+/// With more, the event loop and the disk work while the workers compute.
+[[nodiscard]] constexpr WriteLimits choose_write_limits(std::uint64_t worker_count) {
+  constexpr std::uint64_t kMinPipelinedWorkerCount = 4;
+  constexpr std::uint64_t kMebibyte = 1 << 20;
+  const bool is_pipelined = worker_count >= kMinPipelinedWorkerCount;
+  return {.flushes_large_steps = is_pipelined,
+          .group_bytes = (is_pipelined ? 2 : 32 * worker_count) * kMebibyte,
+          .max_held_bytes = 256 * worker_count * kMebibyte,
+          .min_mean_piece_bytes = is_pipelined ? 2048U : 16384U};
+}
+
+}  // namespace nudge
