@@ -1,6 +1,7 @@
 # Committing every step without stopping the computation
 
-**Status.** A design. The table of [steps](#steps) says which are built. A gain is an estimate unless it is marked as measured.
+**Status.** [Steps](#steps) 1 and 3 and a part of step 4 are built, and [measured](#results) on an overloaded machine only. Step 2 was tried and removed.
+The other steps are a design, and their gains are estimates. The roofline and the causes describe the code before these steps.
 
 **Problem.** With every step committed, nodes of many workers idle 25 to 72% on real kernels, because computing, compressing, sending and writing take
 turns. Measured at d32fc89 on an idle machine with 32 cores:
@@ -26,7 +27,7 @@ codec's rows are the better of two timings of each chunk, which was in the cache
 | copy; XXH3 hash (each) | 0.022 | 0.024 | 0.026 |
 | differences along 3 axes | 0.34 | 0.18 | 0.40 |
 | split into byte planes | 0.07 | 0.07 | 0.07 |
-| LZ4 | 0.53 | 0.47 | 0.53 |
+| LZ4, and the copy of planes that it cannot shrink | 0.53 | 0.47 | 0.53 |
 | check: LZ4 decoding | 0.09 | 0.15 | 0.03 |
 | check: join of the planes | 0.06 | 0.06 | 0.06 |
 | check: sums along 3 axes | 0.30 | 0.16 | 0.34 |
@@ -77,10 +78,10 @@ Each can be merged alone, in this order unless it says otherwise. Paths are unde
 
 | step | files | estimated gain |
 |---|---|---|
-| 1. Records leave early. | `storage/{record_writer,flush_scheduler}` | 5 to 10% on `heat` and `euler` |
-| 2. Held and in-flight bytes grow with the workers. | `storage/{record_writer,replicated_segment}` | 15 to 30% |
-| 3. A vectorized transform, with the same frames. | `storage/chunk_codec`, new `storage/chunk_transform` | 25 to 40% of `compress_chunk` |
-| 4. No copy of records under the node lock. | `storage/{replicated_segment,segment_format}` | 0.14 ns of the lock per stored byte |
+| 1. **Built.** Records leave early. | `storage/{record_writer,write_limits.h}` | 5 to 10% on `heat` and `euler` |
+| 2. Held and in-flight bytes grow with the workers. | `storage/{record_writer,replicated_segment}` | 15 to 30%; not seen so far |
+| 3. **Built.** A vectorized transform, with the same frames. | `storage/chunk_codec`, new `storage/chunk_transform` | 25 to 40% of `compress_chunk` |
+| 4. **Partly built.** No copy of records under the node lock. | `storage/{replicated_segment,segment_format}` | 0.14 ns of the lock per stored byte |
 | 5. The log has its own disk thread. | `platform/{disk,linux_disk,disk_thread}`, `consensus`, the simulated disk | 1 to 3 rounds of 16 MiB less commit latency: 5 to 50 ms |
 | 6. Several segment writers. Needs step 5. | `platform/{linux_disk,disk_thread,directory,spare_files}` | tmpfs: 2 to 4 times the stored bytes per second |
 | 7. `DataLink`, without new threads. | `transport/{tcp_connection,tcp_network,frame_writer,frame_reader,host}`, new `transport/{data_link,tcp_data_link,shared_memory_link}` | none; about 100 lines fewer |
@@ -90,18 +91,20 @@ Each can be merged alone, in this order unless it says otherwise. Paths are unde
 | 11. Bit packing instead of LZ4. Changes the format. | `storage/{chunk_codec,record_compressor,segment_format}` | `compress_chunk` at 0.35 ns |
 | 12. Diskless hosts. Independent. | `invocation/options`, `platform/spill_files`, `archive/archiver`, `storage/redundancy_warnings`, `scripts/campaign.sbatch` | none; a supported setup |
 
-**Steps 1 and 2.** On one-core machines early copies [delay the node that everybody waits for](replication-timing.md), so one worker keeps today's limits.
-The loop's work takes a share of 1 / workers from the computation, so the group size falls with the workers, to 2 MiB. A step of over one group is never
-held back for a group commit. The held bytes may reach two steps, limited to 12 MiB per worker beyond the oldest. A record shares its patch's blocks, so that adds
-at most one copy of the fields. The window grows to a few messages, and stays under a share of the step.
+**Step 1.** On one-core machines early copies [delay the node that everybody waits for](replication-timing.md), so nodes of under 4 workers keep their limits.
+Larger ones send a group at 2 MiB, and never hold a step of over one group back for a group commit. `choose_write_limits` has all such values.
 
-**Step 3.** `transform_run` follows each line through the whole chunk. With a stride of 2 KiB, its loads fall into 2 sets of the L1 cache, which is why
-Euler's 64 KiB chunks cost twice as much per byte as heat's 32 KiB. Process whole layers in memory order instead: along y and z that is a vector operation
-on neighboring words. Along x the differences are two shifted loads, and only the sums are serial, at one cycle per word. The three axes commute, so
-their order is free. Keep a scalar definition in the test, and compare the bytes for all layouts.
+**Step 2.** Holding two whole steps costs one more copy of the stored state, which [exceeds the memory bound](#what-failed) if it does not compress. So limit
+the held bytes by a share of the uncompressed step, such as 1.25 times its size, which lets a state that compresses well run a whole step ahead.
+Raise the window to 4 messages per link thread together with step 8, and measure it on real links.
 
-**Step 4.** `send_batches` copies a batch of small chunks into one buffer, because each piece costs an `iovec` and a GMAC call per link. Let the worker
-do it: `compress_record` appends frames to a per-worker slab of 256 KiB, and `SegmentEncoder::add_chunk` merges a piece with its predecessor if they are
+**Step 3.** `transform_run` followed each line through the whole chunk. With a stride of 2 KiB, its loads fell into few sets of the L1 cache, which is why
+Euler's 64 KiB chunks cost twice as much per byte as heat's 32 KiB. It now works in memory order, on vectors of 16 bytes. Only the sums along x are serial.
+The axes keep their order, because they commute only if each stride divides the next. AVX2 clones are left to do, for an estimated 0.1 ns.
+
+**Step 4.** `send_batches` copies a batch of small chunks into one buffer, because each piece costs an `iovec` and a GMAC call per link. Nodes of 4 or more
+workers now do so only below a mean of 2 KiB, instead of 16 KiB. To remove the rest, let the worker do it:
+`compress_record` appends frames to a per-worker slab of 256 KiB, and `SegmentEncoder::add_chunk` merges a piece with its predecessor if they are
 adjacent in one buffer. `encode_records` (metadata, LZ4 and a hash table entry per chunk) moves to the group's thread in step 9.
 
 **Step 5.** `Disk` promises that operations complete in order. Callers rely on that within one file, and between the label, the stamp and the log. Add
@@ -143,8 +146,8 @@ already merge any number of segments per step.
 end, and an epoch drops them. The receiver passes the packed payload on, and the consuming worker unpacks it. `PartWriter` submits `compress_record`
 and `is_batch_intact` as jobs of the lowest priority, with one batch in flight. With step 10 of the engine's design, the sending worker packs its own outbox instead.
 
-**Step 11.** LZ4 spends 0.2 of Euler's 0.53 ns on planes that it cannot shrink, and an ideal code of the bit lengths is
-[as small](compression.md#choosing-the-order-and-the-codec-per-plane) as its output. So pack each 32 differences at the width of the largest, in the pass that
+**Step 11.** An ideal code of the bit lengths is
+[as small](compression.md#choosing-the-order-and-the-codec-per-plane) as LZ4's output. So pack each 32 differences at the width of the largest, in the pass that
 computes them. This needs segment version 3, a sample of version 2 in `tests/stored_runs`, and a tenth candidate in `RecordCompressor`.
 
 **Step 12.** If `FileSystemInfo::is_in_memory`:
@@ -156,6 +159,73 @@ computes them. This needs segment version 3, a sample of version 2 in `tests/sto
 - `status` prints the newest archived step, and the steps and time since then, as what a loss of all power would cost.
 - The job script puts the data directories under `/dev/shm`, and requires an archive. A test kills two hosts and deletes their directories, ends the job,
   deletes all directories, resumes from the archive in a new job, and compares every digest.
+
+## Results
+
+**The machine was shared, with a load of 30 to 100 on 32 cores, and nothing was pinned.** Elapsed times vary by a factor of 2 between runs, so only the codec's
+CPU times, the idle shares, the memory and the simulated figures are firm. Repeat these on an idle machine. Every real run's digests equalled the reference's.
+
+### The codec
+
+CPU nanoseconds per byte of `compress_chunk` on the roofline's data; median (range) of 3 alternating runs, each with the best of 5 timings per chunk. The frames
+of 20,000 random sizes, layouts and orders were the same before and after the transform changed, and those of 3,000 in every variant.
+
+| | Euler, LZ4 | heat, LZ4 | random words, LZ4 | random words, no codec |
+|---|---|---|---|---|
+| before | 1.79 (1.52 to 2.20) | 1.57 (1.14 to 1.67) | 1.62 (1.62 to 1.66) | 1.39 (1.39 to 1.44) |
+| differences in memory order | 1.20 (1.19 to 1.29) | 1.05 (1.04 to 1.26) | 1.31 (1.30 to 2.10) | 1.10 (1.09 to 1.87) |
+| **and `memcpy` for uncompressed planes** | 1.14 (0.90 to 1.34) | 0.96 (0.96 to 0.97) | 0.69 (0.69 to 0.69) | 0.50 (0.49 to 0.50) |
+| and planes offset by 320 bytes (removed) | 0.88 (0.87 to 0.90) | 0.96 (0.95 to 0.98) | 0.68 (0.68 to 0.75) | 0.49 (0.49 to 0.50) |
+
+The roofline's row for LZ4 was misread at first. Most of its time on incompressible planes was `std::ranges::copy`, which g++ 12 compiles to a loop over single
+bytes, at 0.55 ns. It showed when a frame without any codec took as long as one with LZ4. The profile blamed `compress_chunk` itself, so the first guess was
+cache conflicts between the planes, and offsetting them changed no best time. Step 11 therefore gains less than its estimate. Other byte copies in `src/mesh` and `src/graph`
+use `std::ranges::copy` too, and were not measured.
+
+In whole runs the codec's gain is within the noise. Milliseconds per step on 3 nodes of 8 workers, before and after both changes: `heat` 268 (178 to 268) and
+257 (207 to 264); developed Euler 75 (51 to 82) and 47 (40 to 52); `light_kernel` 285 (262 to 291) and 287 (266 to 433); refined `euler` 305 (291 to 772) and 403 (280 to 451).
+
+### Early records
+
+Step 1 with the lower copy threshold of step 4, against its parent. 3 nodes of 8 workers over TCP, 3 alternating runs. *Developed Euler* has 128 x 64 x 64 cells and 100 steps.
+
+| | ms per step, before | after | idle | peak MiB |
+|---|---|---|---|---|
+| `heat`, 20 steps | 217 (189 to 225) | 97 (94 to 138) | 65% to 37% | 193 to 172 |
+| developed Euler | 23.1 (21.9 to 36.5) | 19.6 (17.6 to 22.4) | 57% to 54% | 117 to 109 |
+| `light_kernel`, incompressible, 10 steps, `--cost-scale 0.1` | 639 (503 to 726) | 516 (486 to 569) | 36% to 27% | 477 to 472 |
+
+Early sending [once harmed](many-workers.md) nodes on slow links, with one burst of 32 MiB near the step's end. Groups of 2 MiB throughout the step do not.
+**Simulated** milliseconds per step on 4 nodes, one seed; not checked on separate machines:
+
+| workload, workers, network | before | after |
+|---|---|---|
+| `strong_scaled`, 8, `fast` | 59.5 | 41.9 |
+| `strong_scaled`, 8, `slow` | 369.5 | 362.8 |
+| `light_kernel`, 8, `fast` | 466.3 | 452.4 |
+| `campaign`, 8, `slow` | 1510.1 | 1487.2 |
+| `drift`, 8, `medium` | 425.0 | 409.8 |
+| `uniform`, 4, `slow` | 204.7 | 197.3 |
+| `drift`, 1, `slow` | 520.0 | 520.0 |
+
+Real nodes of one worker took 101 (87 to 114) ms for a step of that Euler case before all changes, and 101 (87 to 118) after them. The fault campaigns' states are
+too small for early groups, so 140 seeds also ran in a temporary build with groups of 2 KiB, and passed.
+
+### What failed
+
+Each switch of a temporary build, on `heat` as above:
+
+| | ms per step | idle | peak MiB |
+|---|---|---|---|
+| none | 188 (114 to 197) | 55% | 190 |
+| groups of 2 MiB, no group commit | 119 (81 to 137) | 35% | 182 |
+| two held steps, no group commit | 141 (90 to 157) | 37% | 196 |
+| both | 129 (106 to 138) | 28% | 190 |
+| both, and a window of 16 MiB | 124 (109 to 159) | 27% | 205 |
+| those, and no copy above 2 KiB | 107 (93 to 182) | 27% | 176 |
+
+The larger window gained nothing on loopback. Two held steps raised the peak of `light_kernel` from 456 to 544 MiB, where the bound for the mean share is 500 MiB,
+and its steps took 294 ms against 287. The memory-bound tests passed all the same, because their steps are under 12 MiB. Both changes were removed.
 
 ## How to measure a step
 
