@@ -48,6 +48,7 @@ class Borrower {
   void complete_job(std::size_t worker_index);
   /// The work for other nodes that has not started.
   [[nodiscard]] double get_queued_seconds() const { return queue_.empty() ? 0 : queued_seconds_; }
+  [[nodiscard]] std::size_t get_queued_task_count() const { return queue_.size(); }
 
  private:
   struct PatchCopy;

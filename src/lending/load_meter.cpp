@@ -36,6 +36,10 @@ double LoadMeter::get_slowdown() const {
   return std::max(1.0, (elapsed_seconds_ + prior_seconds) / (cpu_seconds_ + prior_seconds));
 }
 
+std::size_t LoadMeter::count_idle_workers() const {
+  return std::ranges::count(workers_, 0.0, &RunningWork::estimated_seconds);
+}
+
 double LoadMeter::estimate_running_seconds(TimePoint now) const {
   double seconds = 0;
   for (const RunningWork& work : workers_) {

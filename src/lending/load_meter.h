@@ -17,6 +17,8 @@ class LoadMeter {
   }
   void finish_work(std::size_t worker_index, TimePoint now, Duration cpu_time);
 
+  /// Those that run no task of the ready queue or of a loan.
+  [[nodiscard]] std::size_t count_idle_workers() const;
   /// What is left of the tasks that the workers are running.
   [[nodiscard]] double estimate_running_seconds(TimePoint now) const;
   [[nodiscard]] PredictedLoad predict_load(const LoanCosts& costs) const;

@@ -295,6 +295,10 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
 double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief_busy_seconds) {
   limits.size_bytes = loans_.count_free_bytes(thief.id);
   if (limits.size_bytes == 0) return 0;
+  if (limits.requires_profit) limits.waiting_task_count = count_waiting_tasks();
+  limits.owner_slowdown = meter_.get_slowdown();
+  limits.thief_slowdown = thief.slowdown;
+  limits.thief_busy_seconds = thief_busy_seconds;
   const Duration search_time = kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   charge_simulated_time(search_time);
   context_.counters.steal_cpu_time += search_time;
@@ -365,6 +369,12 @@ LoanScheduler::Partner* LoanScheduler::find_next_victim() {
 
 double LoanScheduler::estimate_busy_seconds(TimePoint now) const {
   return meter_.get_slowdown() * (estimate_queued_seconds() + meter_.estimate_running_seconds(now)) / worker_count_;
+}
+
+std::size_t LoanScheduler::count_waiting_tasks() const {
+  const std::size_t ready_count =
+      core_.count_queued_jobs() - core_.get_visits().get_short_visit_count() + borrower_.get_queued_task_count();
+  return ready_count - std::min(ready_count, meter_.count_idle_workers());
 }
 
 double LoanScheduler::estimate_queued_seconds() const {

@@ -87,6 +87,8 @@ class LoanScheduler final : public TaskLender {
   /// The elapsed time until this node runs out of ready work.
   [[nodiscard]] double estimate_busy_seconds(TimePoint now) const;
   [[nodiscard]] double estimate_queued_seconds() const;
+  /// See LoanLimits::waiting_task_count.
+  [[nodiscard]] std::size_t count_waiting_tasks() const;
 
   const EngineContext& context_;
   Engine& engine_;

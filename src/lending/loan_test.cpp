@@ -30,7 +30,10 @@ class SinglePatchApplication final : public Application {
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t /*index*/) const override { return kPatch; }
   void initialize_patch(PatchEditor& patch) const override { patch.resize_block(0, size_bytes, Lifetime::kPersistent); }
   void build_stage(const StageInfo& /*stage*/, StageBuilder& builder) const override {
-    for (std::uint64_t index = 0; index < kUpdateCount; ++index) builder.add_task(kUpdate, index).writes_disjoint(0);
+    for (std::uint64_t index = 0; index < kUpdateCount; ++index) {
+      builder.add_task(kUpdate, index);
+      has_serial_updates ? builder.writes(0) : builder.writes_disjoint(0);
+    }
     for (BlockId block = 1; block <= kSummaryCount; ++block) {
       builder.add_task(kSummarize, block).reads(0).writes(block).sends(kPatch, block);
       if (has_reductions) builder.contributes(block, ReductionOperator::kSum, Lifetime::kPersistent);
@@ -66,6 +69,7 @@ class SinglePatchApplication final : public Application {
   std::uint64_t size_bytes = 1003;
   Duration task_time = 5ms;
   bool has_reductions = true;
+  bool has_serial_updates = false;
 
  private:
   enum Kernel : std::uint8_t { kUpdate, kSummarize, kCollect };
@@ -134,6 +138,21 @@ TEST_F(LoanTest, KeepsTasksThatAreNotWorthTheirBytes) {
   start_run();
   run->run_until_finished();
   EXPECT_LT(borrowed_task_count, SinglePatchApplication::kUpdateCount);
+}
+
+TEST_F(LoanTest, KeepsTasksThatAnIdleWorkerStartsAtOnce) {
+  application.has_serial_updates = true;
+  // The owner measures a slowdown, and the nodes without tasks do not.
+  options.cluster.simulator.profile.background_cpu_fraction = 0.3;
+  for (const std::size_t worker_count : {1, 4}) {
+    options.cluster.machine.worker_count = worker_count;
+    owner = nullptr;
+    start_run();
+    run->run_until_finished();
+    const std::uint64_t waiting_task_count = worker_count == 1 ? SinglePatchApplication::kSummaryCount - 1 : 0;
+    EXPECT_LE(SimulatedCluster::find_node(*owner)->get_counters().tasks_lent,
+              application.step_count * waiting_task_count);
+  }
 }
 
 TEST_F(LoanTest, FinishesTheStepWhileAThiefIsPaused) {

@@ -26,6 +26,16 @@ std::vector<std::pair<double, std::size_t>> rank_activations(const ActivationTab
   return heap;
 }
 
+/// True if the thief would return the result long before the owner could finish the task. Slowdowns are noisy.
+bool is_faster_on_thief(const Activation& activation, TaskIndex task, const LoanCosts& costs,
+                        const LoanLimits& limits) {
+  const double seconds = activation.tasks[task].estimated_seconds;
+  const double return_seconds = limits.thief_busy_seconds + costs.get_reply_seconds() +
+                                limits.thief_slowdown * seconds +
+                                2 * costs.estimate_transfer_seconds(get_task_bytes(activation, task));
+  return LoanCosts::kMinGainFactor * return_seconds < limits.owner_slowdown * seconds;
+}
+
 }  // namespace
 
 std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCosts& costs, LoanLimits limits) {
@@ -39,6 +49,9 @@ std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCost
       const bool is_first = groups.empty() && group.tasks.empty();
       const double seconds = states[task].estimated_seconds;
       if (states[task].queue_entry == 0 || !limits.admits_task(seconds, group.seconds, is_first)) continue;
+      if (group.tasks.size() >= limits.waiting_task_count &&
+          !is_faster_on_thief(*group.activation, task, costs, limits))
+        continue;
       group.tasks.push_back(task);
       group.seconds += seconds;
     }
@@ -48,6 +61,7 @@ std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCost
     if (limits.requires_profit && !costs.is_profitable(group.seconds, static_cast<double>(group.size_bytes))) continue;
     limits.seconds -= group.seconds;
     limits.size_bytes -= group.size_bytes;
+    limits.waiting_task_count -= std::min(limits.waiting_task_count, group.tasks.size());
     groups.push_back(std::move(group));
   }
   return groups;
