@@ -50,6 +50,7 @@ struct Activation : ActivationState {
     std::uint32_t compute_index = 0;  ///< Among the stage's compute tasks.
     std::uint32_t queue_entry = 0;    ///< The one valid entry of a queued compute task, or zero.
     float estimated_seconds = 0;      ///< Of that entry.
+    float successor_seconds = 0;      ///< Of the longest chain of tasks that depend on it.
     bool is_compute = false;
     bool unblocks_remote_send = false;
     Duration ready_interior_time{};  ///< The node's time in interior tasks when this one became ready.
@@ -109,6 +110,7 @@ struct Activation : ActivationState {
 
   // For the tasks of the ready queue.
   std::uint32_t running_task_count = 0;
+  float stage_seconds = 0;  ///< Of its last stage with compute tasks. See ActivationTable::get_stage_seconds.
   SmallVector<TaskState, 4> tasks;
   std::vector<TaskIndex> finished_tasks;  ///< Those that the next visit completes.
   Measurements finished_measurements;     ///< Of those.

@@ -61,6 +61,7 @@ ActivationState ActivationTable::remove_activation(Activation& activation) {
   live_[activation.table_index] = live_.back();
   live_.pop_back();
   live_bytes_ -= std::exchange(activation.size_bytes, 0);
+  set_stage_seconds(activation, 0);
   ++activation.serial;
   unused_.push_back(&activation);
   return std::exchange(static_cast<ActivationState&>(activation), {});

@@ -23,6 +23,9 @@ class ActivationTable {
   ActivationState remove_activation(Activation& activation);
   /// Sets `size_bytes` from the patch's state.
   void update_size(Activation& activation);
+  void set_stage_seconds(Activation& activation, float seconds) {
+    stage_seconds_ += static_cast<double>(seconds) - std::exchange(activation.stage_seconds, seconds);
+  }
   void count_contribution(const Contribution& contribution);
   /// As count_transfer_bytes, plus the contributions of `tasks` at the size of the last ones to their rounds.
   [[nodiscard]] std::uint64_t count_loan_bytes(const Activation& activation, std::span<const TaskIndex> tasks) const;
@@ -42,6 +45,8 @@ class ActivationTable {
   /// In an order that depends only on the sequence of calls.
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }
+  /// The sum over the live activations: about the task time of one stage of the node.
+  [[nodiscard]] double get_stage_seconds() const { return stage_seconds_; }
   [[nodiscard]] std::optional<ActivationSummary> find_admitted(ActivationId id) const;
   /// In id order.
   [[nodiscard]] std::vector<ActivationSummary> list_admitted(Step step) const;
@@ -77,6 +82,7 @@ class ActivationTable {
   absl::flat_hash_map<PatchId, std::vector<FinishedRange>> finished_by_patch_;
   std::map<Step, LiveStep> live_steps_;
   std::uint64_t live_bytes_ = 0;
+  double stage_seconds_ = 0;
   std::map<std::uint64_t, std::uint64_t> contribution_bytes_;  ///< By round, only for large contributions.
 };
 

@@ -144,6 +144,9 @@ class EngineCore {
   [[nodiscard]] bool await_reductions(const Visit& visit);
 
   void classify_tasks(Activation& activation);
+  /// Sets the successor_seconds of its tasks.
+  void estimate_chains(Activation& activation);
+  [[nodiscard]] std::uint32_t get_task_order(const Activation& activation, TaskIndex task, float seconds) const;
   void queue_new_task(Activation& activation, TaskIndex task, Duration ready_interior_time);
   void queue_task(Activation& activation, TaskIndex task);
   void complete_task(Activation& activation, TaskIndex task, TaskOutputs& outputs, Duration cpu_time);

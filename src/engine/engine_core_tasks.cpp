@@ -27,6 +27,8 @@ void EngineCore::classify_tasks(Activation& activation) {
   }
   cost_model_.begin_stage(activation.cost, task_identities_, table_.count_loan_bytes(activation, compute_tasks_));
   if (compute_tasks_.empty()) return;
+  // One worker finishes its stage at the same time in any order.
+  if (worker_count_ > 1) estimate_chains(activation);
 
   bool is_on_border = false;
   for (const StageGraph::Port& port : graph.get_sends()) {
@@ -40,6 +42,29 @@ void EngineCore::classify_tasks(Activation& activation) {
   }
 }
 
+void EngineCore::estimate_chains(Activation& activation) {
+  table_.set_stage_seconds(activation, activation.cost.stage_seconds);
+  auto& tasks = activation.tasks;
+  for (auto task = static_cast<TaskIndex>(tasks.size()); task-- > 0;) {
+    activation.execution.get_graph().visit_successors(task, [&](TaskIndex index) {
+      const Activation::TaskState& successor = tasks[index];
+      const float seconds =
+          successor.is_compute ? cost_model_.estimate_stage_task_seconds(activation.cost, successor.compute_index) : 0;
+      tasks[task].successor_seconds = std::max(tasks[task].successor_seconds, seconds + successor.successor_seconds);
+    });
+  }
+}
+
+std::uint32_t EngineCore::get_task_order(const Activation& activation, TaskIndex task, float seconds) const {
+  const Activation::TaskState& state = activation.tasks[task];
+  const float chain_seconds = seconds + state.successor_seconds;
+  // A shorter chain could keep a worker from the probes, which find the unpredicted ones. See journal/long-chains.md.
+  const double worker_seconds = table_.get_stage_seconds() / static_cast<double>(worker_count_);
+  return worker_count_ > 1 && chain_seconds > worker_seconds
+             ? CostModel::get_long_chain_order(chain_seconds)
+             : cost_model_.get_task_order(activation.id.patch, activation.cost, state.compute_index);
+}
+
 void EngineCore::queue_new_task(Activation& activation, TaskIndex task, Duration ready_interior_time) {
   activation.tasks[task].ready_interior_time = ready_interior_time;
   queue_task(activation, task);
@@ -47,10 +72,9 @@ void EngineCore::queue_new_task(Activation& activation, TaskIndex task, Duration
 }
 
 void EngineCore::queue_task(Activation& activation, TaskIndex task) {
-  const std::uint32_t index = activation.tasks[task].compute_index;
+  const float seconds = cost_model_.estimate_stage_task_seconds(activation.cost, activation.tasks[task].compute_index);
   ++new_job_count_;
-  queue_.push_compute_task(activation, task, cost_model_.get_task_order(activation.id.patch, activation.cost, index),
-                           cost_model_.estimate_stage_task_seconds(activation.cost, index));
+  queue_.push_compute_task(activation, task, get_task_order(activation, task, seconds), seconds);
 }
 
 void EngineCore::start_task(Activation& activation, TaskIndex task) {

@@ -31,6 +31,7 @@ class NeighborSumApplication final : public Application {
     for (const PatchId neighbor : get_neighbors(stage.patch)) builder.receives(neighbor, 0);
     if (repeats_receive) builder.receives(get_neighbors(stage.patch)[0], 0);
     if (has_reduction) builder.awaits({stage.step, 0});
+    if (has_empty_successor) builder.add_task(1, 1).writes(0);
   }
   void run_task(TaskContext& task) const override {
     const ActivationId id{task.get_stage().patch, task.get_stage().step};
@@ -41,6 +42,7 @@ class NeighborSumApplication final : public Application {
       }
       return;
     }
+    if (task.get_argument() == 1) return;
     if (id == failing_activation) throw Error("negative density");
     computed_activations.push_back(id);
     view_as<double>(task.write_block(0))[0] =
@@ -50,6 +52,7 @@ class NeighborSumApplication final : public Application {
 
   bool repeats_receive = false;
   bool has_reduction = false;
+  bool has_empty_successor = false;
   ActivationId failing_activation;
   mutable std::vector<ActivationId> computed_activations;
 
@@ -62,6 +65,7 @@ class NeighborSumApplication final : public Application {
 class EngineCoreTest : public testing::Test, private EngineQueries {
  protected:
   static constexpr Step kLastStep{20};
+  static constexpr PatchId kSlowPatch{3};
   static constexpr std::uint64_t kPatchCount = NeighborSumApplication::kPatchCount;
 
   EngineCoreTest() {
@@ -98,7 +102,8 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
     TaskOutputs outputs;
     core.start_task(*work[0].activation, work[0].task);
     work[0].activation->execution.run_task(application, work[0].task, outputs);
-    core.finish_task(*work[0].activation, work[0].task, outputs, task_time);
+    const int factor = work[0].activation->id.patch == kSlowPatch ? slow_patch_factor : 1;
+    core.finish_task(*work[0].activation, work[0].task, outputs, factor * task_time);
     ++queued_task_count;
     return true;
   }
@@ -116,6 +121,7 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
   std::array<VisitBatch, 2> batches{VisitBatch(application), VisitBatch(application)};
   Step open_step = kLastStep;
   Duration task_time = VisitBatch::kComputeTime;
+  int slow_patch_factor = 1;
   std::optional<ResolvedReduction> result;
 
   std::vector<PatchMessage> undelivered_messages;
@@ -191,6 +197,21 @@ TEST_F(EngineCoreTest, EveryLongTaskPassesThroughTheReadyQueue) {
   run_until_idle();
   expect_final_values();
   EXPECT_EQ(queued_task_count, kPatchCount * kLastStep.value);
+}
+
+TEST_F(EngineCoreTest, ChainThatExceedsAWorkersShareOfTheStageStartsFirst) {
+  application.has_empty_successor = true;
+  task_time = 5ms;
+  add_patch(0, Step{1});
+  open_step = {};
+  // The 2 tasks of the slow patch exceed half of all work at a factor above 7, and each alone never does.
+  for (const auto& [factor, expected_index] : {std::pair(5, kPatchCount - 1), {12, 0}}) {
+    slow_patch_factor = factor;
+    open_step = open_step + 5;
+    run_until_idle();
+    const auto last_step_order = std::span(application.computed_activations).last(kPatchCount);
+    EXPECT_EQ(last_step_order[expected_index], (ActivationId{kSlowPatch, open_step}));
+  }
 }
 
 TEST_F(EngineCoreTest, PatchReturnsToTheReadyQueueAfterAStepWithALongTask) {

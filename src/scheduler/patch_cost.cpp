@@ -27,7 +27,7 @@ constexpr float kOverrunFactor = 2.5F;
 constexpr std::uint32_t kDistrustedTaskCount = 32;
 
 /// The high bits of a task order.
-enum class OrderClass : std::uint8_t { kProbe, kCheap, kUnknown, kLendable };
+enum class OrderClass : std::uint8_t { kLongChain, kProbe, kCheap, kUnknown, kLendable };
 constexpr unsigned kOrderClassShift = 29;
 
 std::uint32_t make_order(OrderClass order_class, std::uint32_t key) {
@@ -156,6 +156,10 @@ std::uint32_t CostModel::get_task_order(PatchId patch, const PatchCost& cost, st
 
 std::uint32_t CostModel::get_probe_order(float patch_seconds) {
   return make_order(OrderClass::kProbe, (std::bit_cast<std::uint32_t>(patch_seconds) << 1U) & 0xfe000000U);
+}
+
+std::uint32_t CostModel::get_long_chain_order(float chain_seconds) {
+  return make_order(OrderClass::kLongChain, ~(std::bit_cast<std::uint32_t>(chain_seconds) << 1U));
 }
 
 float CostModel::estimate_stage_task_seconds(const PatchCost& cost, std::size_t task_index) const {

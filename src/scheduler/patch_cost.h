@@ -95,6 +95,8 @@ class CostModel {
   [[nodiscard]] std::uint32_t get_task_order(PatchId patch, const PatchCost& cost, std::size_t task_index) const;
   /// A patch's first task in a step shows whether its cost has jumped. The probes of shorter patches have lower orders.
   [[nodiscard]] static std::uint32_t get_probe_order(float patch_seconds);
+  /// For a task whose chain of dependent tasks exceeds a worker's share of the stage. Precedes the probes.
+  [[nodiscard]] static std::uint32_t get_long_chain_order(float chain_seconds);
 
   [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
   /// Includes any change that is measured for the patch in this step.
