@@ -13,6 +13,9 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxCachedBlockBytes = BufferCache::kMaxCachedBytes / 2;
+/// For the caches of all workers of a node without patches. A worker's stack and arrays count towards its share.
+constexpr std::size_t kBaseTotalCachedBytes = std::size_t{8} << 20U;
+constexpr std::size_t kAssumedWorkerBytes = std::size_t{128} << 10U;
 
 thread_local BufferCache* thread_cache = nullptr;
 
@@ -32,6 +35,16 @@ BufferCache::BufferCache(std::size_t capacity_bytes)
 BufferCache::~BufferCache() {
   thread_cache = enclosing_cache_;
   clear();
+}
+
+std::size_t BufferCache::compute_worker_capacity(std::size_t worker_count, std::uint64_t state_bytes) {
+  const std::size_t share_bytes = (kBaseTotalCachedBytes + state_bytes / 2) / worker_count;
+  return std::min(kMaxCachedBytes, share_bytes - std::min(share_bytes, kAssumedWorkerBytes));
+}
+
+void BufferCache::set_capacity(std::size_t capacity_bytes) {
+  capacity_bytes_ = capacity_bytes;
+  if (cached_bytes_ > capacity_bytes_) clear();
 }
 
 std::size_t BufferCache::round_size(std::size_t size_bytes) {

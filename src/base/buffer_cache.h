@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 
 namespace nudge {
 
@@ -15,6 +16,11 @@ class BufferCache {
   BufferCache(const BufferCache&) = delete;
   BufferCache& operator=(const BufferCache&) = delete;
   ~BufferCache();
+
+  /// The capacity for each of a node's workers, if its patches take `state_bytes`. In all it is at most 8 MiB plus half
+  /// of `state_bytes`. See journal/buffer-caches.md.
+  [[nodiscard]] static std::size_t compute_worker_capacity(std::size_t worker_count, std::uint64_t state_bytes);
+  void set_capacity(std::size_t capacity_bytes);
 
   /// Rounds `size_bytes` up to its size class, by at most an eighth. Sizes that are never cached stay as they are.
   [[nodiscard]] static std::size_t round_size(std::size_t size_bytes);

@@ -28,6 +28,19 @@ TEST(BufferCacheTest, DoesNotReuseAnAllocationThatASliceShares) {
   EXPECT_NE(Buffer::allocate(1000).data(), slice.data());
 }
 
+TEST(BufferCacheTest, CapacityOfWorkersGrowsWithThePatchesWithinTheMemoryBound) {
+  constexpr std::uint64_t kMib = 1 << 20;
+  for (const std::size_t worker_count : {1, 28, 128, 768}) {
+    for (const std::uint64_t state_bytes : {0 * kMib, 6 * kMib, 1000 * kMib}) {
+      EXPECT_LE(worker_count * BufferCache::compute_worker_capacity(worker_count, state_bytes),
+                8 * kMib + state_bytes / 2);
+    }
+    // Each worker has 8 patches of 256 KiB, and room for at least 3.
+    EXPECT_GE(BufferCache::compute_worker_capacity(worker_count, worker_count * 2 * kMib), 3 * kMib / 4);
+  }
+  EXPECT_EQ(BufferCache::compute_worker_capacity(1, 0), BufferCache::kMaxCachedBytes);
+}
+
 TEST(BufferCacheTest, BuffersOfAllSizesAreAlignedAndOutliveTheirCache) {
   std::vector<Buffer> buffers;
   std::jthread([&] {

@@ -57,6 +57,7 @@ class Dispatcher final : private JobSource {
   [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
   void complete_job(std::size_t worker_index, Duration cpu_time) override;
   [[nodiscard]] Job* take_reserve_job(std::size_t worker_index) override;
+  [[nodiscard]] std::uint64_t get_state_bytes() const override { return core_.get_table().get_live_bytes(); }
 
   [[nodiscard]] bool is_stopped() const { return is_halted_ || !engine_.may_start_jobs(); }
   [[nodiscard]] Job* assign_job(std::size_t worker_index);

@@ -37,6 +37,8 @@ class JobSource {
   /// Called without the lock, at most once before complete_job, if another thread holds the lock. Returns a job to run
   /// instead of waiting, or null. complete_job then completes both.
   [[nodiscard]] virtual Job* take_reserve_job(std::size_t /*worker_index*/) { return nullptr; }
+  /// The size of the node's patches, with which the workers' buffer caches grow.
+  [[nodiscard]] virtual std::uint64_t get_state_bytes() const { return 0; }
 
  protected:
   ~JobSource() = default;

@@ -8,7 +8,6 @@
 #include <future>
 #include <thread>
 
-#include "base/buffer_cache.h"
 #include "base/overhead_time.h"
 #include "platform/cpu_clock.h"
 #include "platform/crash_reporter.h"
@@ -24,9 +23,6 @@ constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
 constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
-/// For the BufferCaches of all workers. The stack and the arrays of a worker count towards its share.
-constexpr std::size_t kMaxTotalCachedBytes = std::size_t{8} << 20U;
-constexpr std::size_t kAssumedWorkerBytes = std::size_t{128} << 10U;
 constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
 
 /// Returns the measured CPU time of all parts.
@@ -146,14 +142,13 @@ void ThreadExecutor::run_worker(Worker& worker) {
   if (!processors_.empty()) pin_thread(processors_.at(worker.index));
   lower_thread_priority();
   if (workers_.size() <= kMaxWorkersWithOwnArenas) request_huge_pages();
-  const std::size_t share_bytes = std::max(kMaxTotalCachedBytes / workers_.size(), kAssumedWorkerBytes);
-  const BufferCache buffer_cache(std::min(BufferCache::kMaxCachedBytes, share_bytes - kAssumedWorkerBytes));
+  BufferCache buffer_cache(0);
   try {
     worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {
       worker.sleep();
       monitor_.record_wake_up(worker.index);
-      run_jobs(worker);
+      run_jobs(worker, buffer_cache);
       monitor_.record_sleep(worker.index);
       if (processors_.size() > 1) loop_.add_polling_time(worker.poll_for_wake_up());
     }
@@ -162,7 +157,7 @@ void ThreadExecutor::run_worker(Worker& worker) {
   }
 }
 
-void ThreadExecutor::run_jobs(Worker& worker) {
+void ThreadExecutor::run_jobs(Worker& worker, BufferCache& buffer_cache) {
   const auto is_active = [this] { return !loop_.is_stopped() && !CrashReporter::has_crashed(); };
   NodeLock& lock = loop_.get_lock();
   ThreadCpuClock cpu_clock;
@@ -171,8 +166,10 @@ void ThreadExecutor::run_jobs(Worker& worker) {
     Job* job = source_->acquire_job(worker.index);
     if (job == nullptr) return sleeping_workers_.push_back(&worker);
     if (lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
+    const std::uint64_t state_bytes = source_->get_state_bytes();
     guard.unlock();
 
+    buffer_cache.set_capacity(BufferCache::compute_worker_capacity(workers_.size(), state_bytes));
     const Duration cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
 
     // The results of unmeasured jobs are messages and ready tasks, so they are worth a short wait.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/buffer_cache.h"
 #include "platform/call_scope.h"
 #include "platform/event_loop.h"
 #include "platform/executor.h"
@@ -45,7 +46,7 @@ class ThreadExecutor final : public Executor {
   struct Worker;
 
   void run_worker(Worker& worker);
-  void run_jobs(Worker& worker);
+  void run_jobs(Worker& worker, BufferCache& buffer_cache);
   void stop_workers();
 
   EventLoop& loop_;
