@@ -18,6 +18,8 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [shards](shards.md): the design that visits replaced.
 - [many-workers](many-workers.md): nodes with many workers on a slow network.
 - [two-plane-engine](two-plane-engine.md): a design, mostly not built, that takes per-patch work off the node lock.
+- [buffer-caches](buffer-caches.md): caches that grow with the patches, against more arenas and three allocator libraries.
+- [long-chains](long-chains.md): which chains of tasks start before the probes.
 - [solver-rounds](solver-rounds.md): hundreds of short rounds in one step.
 - [bounded-memory](bounded-memory.md): spilling and checkpoints for retained messages.
 - [api-rules](api-rules.md): one set of checks for `reference`, `simulate` and `run`.
@@ -30,6 +32,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [tile-table](tile-table.md): the table of owners, and recovery on it.
 - [loans](loans.md): lending tasks within a step.
 - [early-requests](early-requests.md): asking for work before it runs out.
+- [idle-owner-loans](idle-owner-loans.md): no loan of a task that an idle worker would start at once.
 - [loan-price](loan-price.md): what a loan costs a slow node.
 - [link-costs](link-costs.md): measuring the cost of a message and a byte.
 - [degraded-nodes](degraded-nodes.md): taking work from a slow node.

@@ -1,6 +1,8 @@
 # Two planes: the engine without the node lock
 
-**Status.** A design. The table of [steps](#steps) says which are built. A gain is an estimate unless it is marked as measured.
+**Status.** A design. Of its [steps](#steps), 2 and 3 are built, and the caches of step 1 without the arenas: see [buffer-caches.md](buffer-caches.md),
+[idle-owner-loans.md](idle-owner-loans.md) and [long-chains.md](long-chains.md). The node lock is unchanged, and none of the goals below is reached.
+A gain is an estimate unless it is marked as measured.
 
 **Problem.** A node with light kernels stops scaling at about 16 workers, and real hosts have 128 cores. Measured at d32fc89 on an idle machine with
 32 cores, where one node owned all patches and every 100th step was committed:
@@ -118,12 +120,12 @@ The simulator interleaves whole bookkeeping sections, so it cannot find races wi
 | part | bound |
 |---|---|
 | stack and task arrays | 0.1 MiB, measured |
-| buffer cache | 4 MiB |
+| buffer cache | 4 MiB. The caches are within the present bound, as they grow with the patches. |
 | outbox | 4 MiB, today's `kMaxBatchOutputBytes`. Beyond that the worker reports and waits for `is_congested`. |
 | ledger | 64 keys of 64 values, about 1 MiB at worst. Beyond that it reports. |
 | queues | intrusive, or 40 bytes per ready task, so they count as part of the patches |
 
-The bound becomes 5 times the fields, plus 100 MiB, plus at most 9 MiB per worker. Of the exceptions in the known issues, only that for workers disappears.
+The bound becomes 5 times the fields, plus 100 MiB, plus at most about 5 MiB per worker. Of the exceptions in the known issues, only that for workers disappears.
 Large reductions, full disks and irregular tags do not depend on the engine's locks. Irregular tags should be refused beyond 2^24 per patch and step, in
 `StepDeclarations`, which `reference` uses too.
 
@@ -136,7 +138,7 @@ Times are for the heat case above.
 |---|---|---|
 | 1. Caches and arenas grow with the workers. | `base/buffer_cache`, `platform/{thread_executor,process_tuning}` | 1.7x with patches of 32^3 cells, 1.15x with 16^3 |
 | 2. No loan of a task that an idle worker would start now. | `lending/{loan_scheduler,task_selection}` | up to 2x with one large patch per node |
-| 3. Long chains start first. | `scheduler/patch_cost`, `engine_core_tasks.cpp` | 10% with 32 workers and tasks of half a step |
+| 3. Long chains start first. | `scheduler/patch_cost`, `engine_core_tasks.cpp` | 10% with 32 workers and tasks of half a step; simulated: none there, and 8 to 13% on `steal_storm` |
 | 4. `SafePoint` and `WorkerState`. Workers take both lock 1 and lock 2, so nothing changes yet. `JobSource` says that its calls lock for themselves. | new `safe_point`, `worker_state`; `platform/{executor.h,thread_executor}`, `simulator/simulated_cpu`, callers of `get_live` in `lending` and `recovery` | none; under 1% of cost |
 | 5. Ledgers, step counts and partial reductions per worker. | new `worker_ledger`; `activation_table`, `step_window`, `engine_core_visits.cpp`, `collective/reducer` | 10 to 20% less time under the lock |
 | 6. Lock 3, and local messages delivered before the node lock is taken. | `mailbox.h`, `activation.h`, `engine_core.cpp` | 10 to 7.5 ms |
@@ -148,14 +150,6 @@ Times are for the heat case above.
 | 12. No callback over 50 ms. | `engine_core.cpp`, `engine_tiles.cpp`, `activation_table`, `lending/load_meter` | no speed; closes two known issues |
 | 13. Placement by worker count. | `routing/{tile_map,lattice}`, `balancing/{planner,survey,balancer}`, `recovery/tile_recovery` | the first steps of unequal nodes |
 | 14. One node per NUMA domain. | `scripts/{campaign.sbatch,nudge-launch}`, `platform/process_tuning` | unknown: it needs a host with several domains |
-
-**Step 2.** In runs of a slab model with one patch of 128 x 1024 cells per node, each stage has one task. All 111 and 143 loans of two runs therefore left
-their owner idle. `serve_request` admits a first task if the thief's slowdown is lower than the owner's, which is noise, and ignores its transfer. The owner
-should keep one task for each idle worker, unless the thief would return the result earlier, with both transfers.
-
-**Step 3.** In a simulated trace of `campaign.toml` on 32 nodes of 32 workers, the step ends with chains of two 20 ms tasks that start 3 to 6 ms late, behind
-the probes of shorter patches. Compute each task's longest path to the end of its stage in `classify_tasks`. A path of over half of the stage's work per worker
-precedes the probes, the longest first. Other tasks keep their order, which [loans.md](loans.md) tuned for lending.
 
 **Step 11.** `build_stage` may depend on the step, so the runtime cannot reuse a graph by itself. Add `StageBuilder::try_reuse(key)`: the application promises
 that an equal key declares the same tasks, with tags and reduction keys relative to the stage and step. The mesh library uses the operation's index and a hash of
