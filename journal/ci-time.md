@@ -72,6 +72,15 @@ included file, and still resolves the include paths and `__has_include`. Only pa
 One run with `JOBS=16` and almost empty caches got 12 cores on average. It passed in 35 minutes, and used 26,200 core-seconds. It preceded the equal
 priority of the builds and the process per seed. An earlier run of the end-to-end tests found one [test with a race](bugs/retention/live-snapshot.md).
 
+## Runs with 32 jobs
+
+| caches | other load | time |
+|---|---|---|
+| 263 of 710 clang-tidy results, and part of the objects | builds and tests of other checkouts | 993 s |
+| 385 of 713, and part of the objects | little | 779 s, with [one failed test](bugs/archive/stop-before-the-first-commit.md) |
+
+The linters ended last in both. A run with empty caches and `make check` have not been timed.
+
 ## Not done
 
 - Dividing `BrokenLinkCostsNoEpoch`, `KeepsEveryCommitAndRunsAgainOnceHealed` and `AnotherNodeStartsTheLogIfTheFirstSeedReachesOnlyOne` by seed. Under ASan they took 704, 511 and 435 s on the loaded machine,

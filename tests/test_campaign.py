@@ -109,6 +109,8 @@ def test_archive_is_claimed_before_its_first_step(start_cluster: StartCluster, a
     result = run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--scale", 4, "--data-dir", tmp_path / "second",
                        "--archive", archive, expected_code=1)
     assert "another run" in result.stderr and "scale" in result.stderr
+    # The claim precedes the first commit, and a run that stops at step 0 archives no step.
+    cluster.run.wait_for_lines(1)
     lines = cluster.stop_run()
     assert run_nudge("watch", "--archive", archive).stdout.splitlines() == lines
 
