@@ -1,0 +1,25 @@
+// From which step a committed step can be computed again, and whether the result is the committed one.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "archive/archive_state.h"
+#include "base/commit_record.h"
+
+namespace nudge {
+
+/// The steps from which a recomputation of `target_step` can start, newest first. `commits` are any consecutive part of
+/// the commit history, and only their previous steps are considered, so a long history can be passed in parts. A step
+/// qualifies if the nodes or the archive should hold it, or if it is the run's first state: the origin of --from, or
+/// else step 0, the initial state. The caller still has to check that the step's records are complete.
+[[nodiscard]] std::vector<Step> list_source_steps(Step target_step, std::span<const CommitRecord> commits,
+                                                  const RetentionState& retention, const ArchiveState& archive);
+
+/// Returns the error if `computed` differs from `logged` in its digest, its patch count or its persistent reductions,
+/// and otherwise an empty string. Both are of the same step. Only the reductions after `computed.previous_step` are
+/// compared, which may be later than `logged.previous_step`.
+[[nodiscard]] std::string compare_with_commit(const CommitRecord& logged, const CommitRecord& computed);
+
+}  // namespace nudge
