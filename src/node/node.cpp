@@ -111,7 +111,7 @@ class Node::Components final : public ControlObserver {
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
         lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
-        recovery(context, engine, dispatcher, options.origin_source, options.policy == kDefaultPolicyName,
+        recovery(context, engine, dispatcher, options.origin_source, options.policy,
                  {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                   .on_complete = [this](const auto& substitutes) { finish_recovery(substitutes); }}),
         deadlock_detector(context, engine, dispatcher) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "balancing/planner.h"
+
 namespace nudge {
 namespace {
 
@@ -40,14 +42,13 @@ class SpareMemory {
 
 }  // namespace
 
-void apply_memory_budgets(const PlannerContext& context, const TileTable& former_table, Step step,
+void apply_memory_budgets(const Application& application, const View& view, const TileTable& former_table, Step step,
                           const BudgetReport& report, TileTable& table) {
-  const Application& application = context.application;
   const auto had_member_owner = [&](Step owned_step, PatchId patch) {
     return !former_table.maps.empty() &&
-           context.view->find_rank(former_table.get_map(owned_step).find_owner(application, patch));
+           view.find_rank(former_table.get_map(owned_step).find_owner(application, patch));
   };
-  SpareMemory spare_memory(list_owners(*context.view), report.spare_bytes);
+  SpareMemory spare_memory(list_owners(view), report.spare_bytes);
   std::map<Step, std::vector<TileAssignment>> assignments;  // By the first step of a map.
   for (const auto& [ids, size_bytes] : report.patches) {
     const PatchId patch = ids.first;

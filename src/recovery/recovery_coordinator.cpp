@@ -1,14 +1,14 @@
 #include "recovery/recovery_coordinator.h"
 
-#include <fmt/ranges.h>
 #include <iterator>
 #include <ranges>
 
 #include "base/check.h"
 #include "recovery/budget_placement.h"
 #include "recovery/degraded_handover.h"
-#include "recovery/tile_recovery.h"
-#include "storage/patch_gaps.h"
+#include "recovery/first_placement.h"
+#include "recovery/missing_patches.h"
+#include "recovery/recovery_plan.h"
 
 namespace nudge {
 namespace {
@@ -16,24 +16,6 @@ namespace {
 constexpr const char* kPauseSource = "recovery";
 /// Ranks the copies on draining members after all others.
 constexpr std::uint64_t kDrainingRankOffset = 256;
-constexpr std::size_t kMaxNamedGapCount = 32;
-
-std::string format_gaps(std::vector<PatchGap> gaps, const Application& application) {
-  std::ranges::sort(gaps, {}, &PatchGap::begin_index);
-  std::vector<std::string> ranges;
-  for (auto gap = gaps.begin(); gap != gaps.end(); ++gap) {
-    const PatchId first = application.get_initial_patch_id(gap->begin_index);
-    while (gap + 1 != gaps.end() && gap[1].begin_index == gap->end_index) ++gap;
-    const PatchId last = application.get_initial_patch_id(gap->end_index - 1);
-    ranges.push_back(first == last ? fmt::format("{}", first) : fmt::format("{} to {}", first, last));
-  }
-  if (ranges.size() > kMaxNamedGapCount) {
-    ranges[kMaxNamedGapCount] =
-        fmt::format("and {} more ranges, which `verify` lists", ranges.size() - kMaxNamedGapCount);
-    ranges.resize(kMaxNamedGapCount + 1);
-  }
-  return fmt::format("{}", fmt::join(ranges, ", "));
-}
 
 /// Each member lists the archived records of an equal share of the initial patches, and of the ids between them.
 std::optional<PatchRange> find_archive_range(const Application& application, Rank rank, Rank member_count) {
@@ -45,29 +27,24 @@ std::optional<PatchRange> find_archive_range(const Application& application, Ran
                     end == patch_count ? kAllPatches.last : application.get_initial_patch_id(end) - 1};
 }
 
-/// Why the owners have not found all initial patches.
-std::string explain_missing_initial_patches(const Application& application) {
-  try {
-    for (std::uint64_t index = 1; index < application.get_initial_patch_count(); ++index) {
-      if (application.get_initial_patch_id(index - 1) < application.get_initial_patch_id(index)) continue;
-      std::ignore = PatchState::create_initial(application, index);
-    }
-  } catch (const Error& error) {
-    return error.what();
-  }
-  return kPatchWithoutTileError;
+Duration compute_patch_step_time(const CommitRecord& commit) {
+  const std::uint64_t activation_count = commit.patch_count * (commit.step.value - commit.previous_step.value);
+  return activation_count == 0 ? Duration::zero()
+                               : commit.work.task_cpu_time / static_cast<std::int64_t>(activation_count);
 }
 
 }  // namespace
 
 RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
-                                         OriginSource* origin_source, bool allows_lattice, Callbacks callbacks)
+                                         OriginSource* origin_source, const std::string& policy_name,
+                                         Callbacks callbacks)
     : context_(context),
       engine_(engine),
       callbacks_(std::move(callbacks)),
       initial_patches_(context, dispatcher),
       loader_(context, engine, dispatcher, initial_patches_, origin_source),
-      allows_lattice_(allows_lattice),
+      allows_lattice_(policy_name == kDefaultPolicyName),
+      moves_patches_(policy_name != "none"),
       benchmark_(context.platform, context.application, context.memory_budget_bytes,
                  [&dispatcher](auto run, auto complete) {
                    dispatcher.submit_job({std::move(run), std::move(complete)});
@@ -197,7 +174,11 @@ void RecoveryCoordinator::assign_tiles(RecoveryReport report) {
   const TileTable former_table = report.table;
   const auto overdue_bytes = report.overdue_bytes;
   auto spare_bytes = report.spare_bytes;
-  RecoveryResult result = recover_tiles(planner_context, base_step_, std::move(report), allows_lattice_);
+  auto create_map = std::bind_front(create_first_map, planner_context, report.benchmark, allows_lattice_);
+  RecoveryResult result =
+      plan_recovery({context_.application, *view_, base_step_, std::move(report), std::move(create_map),
+                     compute_patch_step_time(last_commit_),
+                     2 * context_.platform.network.get_link_estimate().message_cpu_time, moves_patches_});
   for (const auto& [rank, entries] : result.entries) {
     std::uint64_t& size_bytes = spare_bytes[view_->get_id(rank)];
     for (const RecoveryEntry& entry : entries) size_bytes -= std::min(size_bytes, entry.size_bytes);
@@ -208,7 +189,7 @@ void RecoveryCoordinator::assign_tiles(RecoveryReport report) {
     // Small patches would use up the room that the large ones need.
     std::ranges::sort(budgets.patches, {},
                       [](const SizedPatch& patch) { return std::pair(~patch.size_bytes, patch.ids.first); });
-    apply_memory_budgets(planner_context, former_table, Step{1}, budgets, result.table);
+    apply_memory_budgets(context_.application, *view_, former_table, Step{1}, budgets, result.table);
     send_orders(std::move(result));
   });
 }
@@ -309,18 +290,13 @@ void RecoveryCoordinator::report_missing_patches(const RecoveryListing& listing)
             "the --from directories of the nodes have them all.",
             view_->get_size(), tally_.patch_count, last_commit_.patch_count, describe_run_origin(origin)));
   }
-  std::vector<RecordSummary> inputs;
-  inputs.reserve(listing.activations.size());
-  for (const ActivationSummary& summary : listing.activations) inputs.push_back({summary.id.patch, summary.token});
-  std::ranges::sort(inputs, {}, &RecordSummary::patch);
-  const Application& application = context_.application;
   context_.control.report_pause(
       view_->get_epoch(), kPauseSource,
       fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The others are, "
                   "or descend from, the initial patches with the ids {}. The run continues when a node with their "
                   "records joins.",
                   tally_.patch_count, last_commit_.patch_count, base_step_, view_->get_size(),
-                  format_gaps(find_patch_gaps(inputs, 0, application.get_initial_patch_count()), application)));
+                  format_missing_patches(listing, context_.application)));
 }
 
 void RecoveryCoordinator::complete_recovery() {

@@ -25,9 +25,8 @@ class RecoveryCoordinator {
     std::function<void(const std::map<NodeId, NodeId>&)> on_complete;
   };
 
-  /// Without `allows_lattice`, a run starts with a compact placement.
   RecoveryCoordinator(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source,
-                      bool allows_lattice, Callbacks callbacks);
+                      const std::string& policy_name, Callbacks callbacks);
 
   /// After Engine::on_view.
   void on_view(const ViewPointer& view);
@@ -68,7 +67,8 @@ class RecoveryCoordinator {
   InitialPatches initial_patches_;
   TileTable proposed_table_;  ///< See RecoveryReport.
   RerunLoader loader_;
-  bool allows_lattice_;
+  bool allows_lattice_;  ///< Otherwise a run starts with a compact placement.
+  bool moves_patches_;
   PlacementBenchmark benchmark_;
   CommitRecord last_commit_;              ///< Or checkpoint.
   Step base_step_;                        ///< Of the last commit or checkpoint before this epoch.

@@ -1,0 +1,34 @@
+# Spread the replay of a lost node
+
+**Problem.** A lost node's tiles went to the 2 holders of its records. Loans spread heavy tasks further, but light tasks are not lent, so the
+cluster waited for 2 nodes to repeat every step since the last commit. A trace of one replayed step showed all of it on 2 of 31 nodes.
+
+**Design.** `plan_recovery` is a pure function. It sorts the lost patches of all lost nodes by id, and cuts them into one run per *heir*, in
+proportion to the heirs' workers. One list for all lost nodes means that nobody inherits twice when a rack is lost. The messages did not
+change, since a `RerunOrder` already separated holder and owner.
+
+All figures are simulated (`fast` network, one seed). A node loses power after 90% of a commit interval. The stall is the run's added time
+after the eviction, over the time of the lost steps. It includes the permanent loss of that node's share of the remaining steps. The light
+kernel has 32 patches of 0.8 ms and 160 KB per node.
+
+| kernel, nodes, interval | before | heirs with a share of 16 messages | of 4 messages (chosen) | all nodes, no overhead |
+|---|---|---|---|---|
+| light, 32, 50 | 97% | 17% (21 heirs) | 11.0% (30) | 3.2% |
+| light, 16, 256 | 96% | not run | 16% (15) | 6.7% |
+| `campaign`, 32, 50 | 8.4% | not run | 5.4% | 3.2% |
+
+The remaining gap of the light kernel is granularity. 32 patches on 31 heirs leave one heir with 2, which is 6.3%, and its neighbors wait for
+it in every step. Its messages add 1.5%: a replayed step takes 2.2 ms against 1.7 ms of tasks. That heir also has 34 patches instead of 32
+for the last 15 steps, which the measurement counts as 2%. Orders, reads and transfers take 14 ms, or 1%.
+
+## Decisions
+
+- **Spread even if only one step is lost.** The plan kept the holders below 2 lost steps, to save the transfer. But they then have 1.5 times
+  the load until a survey moves the same patches anyway.
+- **Fewer heirs for tiny work.** Every heir gains new peers for good. So its share must be worth 4 messages, by the task time in the last commit.
+- **Count patches, not bytes.** States in memory report no size, and `apply_memory_budgets` corrects for large patches afterwards.
+- **Tiles without records.** Before the first commit, and for tiles that the lost node was to get in a later step, all went to one member. The
+  initial patches now stand for them.
+- **`--policy none` keeps the holders.** It promises to move no patch, and two tests that count moves and bytes under it failed.
+- **The holder still reads.** Letting each heir fetch its records would move the decoding off the 2 holders, but not the bytes. It can save at
+  most the 1% above, so it is not built. The survivors' resends did not limit the replay either.
