@@ -29,6 +29,7 @@ double select_maximum(double left, double right) {
 void PartialReduction::add_contribution(const Contribution& contribution, const Token& token) {
   require_declaration(contribution.op, contribution.lifetime);
   token_sum_ += token;
+  element_count_ = std::max(element_count_, contribution.values.size());
   if (op_ != ReductionOperator::kSum) return add_extrema(contribution.values);
   sums_.add_terms(contribution.values);
 }
@@ -36,6 +37,7 @@ void PartialReduction::add_contribution(const Contribution& contribution, const 
 void PartialReduction::merge_partial(const PartialReduction& other) {
   require_declaration(other.op_, other.lifetime_);
   token_sum_ += other.token_sum_;
+  element_count_ = std::max(element_count_, other.element_count_);
   add_extrema(other.extrema_);
   sums_.merge_sum(other.sums_);
 }

@@ -46,6 +46,9 @@ class PartialReduction {
 
   [[nodiscard]] ReductionKey get_key() const { return key_; }
   [[nodiscard]] Lifetime get_lifetime() const { return lifetime_; }
+  [[nodiscard]] const Token& get_token_sum() const { return token_sum_; }
+  /// Of the longest contribution that was added on this node.
+  [[nodiscard]] std::size_t get_element_count() const { return element_count_; }
   /// True if every patch of the step is included once.
   [[nodiscard]] bool is_complete() const { return token_sum_ == kTotalToken; }
   [[nodiscard]] std::vector<double> compute_values() const;
@@ -62,6 +65,7 @@ class PartialReduction {
   Token token_sum_;
   ExactSum sums_;
   std::vector<double> extrema_;
+  std::size_t element_count_ = 0;
 };
 
 /// As in "reduction round 2 of step 7". The highest round is that of the scalars of a mesh program.

@@ -9,13 +9,6 @@ namespace {
 /// One more step may start after that in which a node's open reductions exceed this many elements.
 constexpr std::size_t kMaxOpenElementCount = 32768;
 
-struct ResultsMessage {
-  static constexpr MessageTraits kTraits{Protocol::kReduction, 2};
-  std::vector<ResolvedReduction> results;
-  std::vector<PredictedLoad> loads;  ///< By rank, or empty.
-  NUDGE_FIELDS(results, loads)
-};
-
 /// Follows a ResultsMessage with spilled results.
 struct ResultsProbe {
   static constexpr MessageTraits kTraits{Protocol::kReduction, 3};
@@ -26,13 +19,21 @@ struct ResultsProbe {
 Buffer copy_doubles(const std::vector<double>& values) { return Buffer::copy_from(as_bytes(std::span(values))); }
 
 /// Results may arrive in any order.
-void send_results(Messenger& messenger, const std::vector<NodeId>& destinations, const ResultsMessage& message) {
+template <typename Message>
+void send_results(Messenger& messenger, const std::vector<NodeId>& destinations, const Message& message) {
   if (destinations.empty()) return;
   const EncodedMessage encoded(message);
   for (const NodeId id : destinations) messenger.send(id, encoded, encoded.select_lane());
 }
 
 }  // namespace
+
+struct Reducer::ResultsMessage {
+  static constexpr MessageTraits kTraits{Protocol::kReduction, 2};
+  std::vector<ResolvedReduction> results;
+  std::optional<MemberPlans> plans;  ///< Of the recipient's subtree, as far as its ancestors have made them.
+  NUDGE_FIELDS(results, plans)
+};
 
 Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spill_files,
                  std::uint64_t base_resident_bytes, Callbacks callbacks)
@@ -41,7 +42,11 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spi
       reports_(
           messenger, tree_,
           {.on_root_updates = std::bind_front(&Reducer::resolve_complete_reductions, this),
-           .accept_report = [this](ReductionKey key, NodeId, const Report&) { return is_open(key); },
+           .accept_report =
+               [this](ReductionKey key, NodeId, Report& report) {
+                 load_exchange_->take_loads(report.loads, key.step, tree_);
+                 return is_open(key);
+               },
            .may_forward = [this](ReductionKey key) { return !tree_.parent || callbacks_.is_locally_complete(key); },
            .merge_reports = std::bind_front(&Reducer::merge_reports, this),
            .has_large_reports = true},
@@ -58,7 +63,7 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spi
   });
   messenger.subscribe<ResultsMessage>([this](NodeId source, ResultsMessage message) {
     for (ResolvedReduction& result : message.results) result.values = Buffer::copy_from(result.values.get_bytes());
-    spread_results(std::move(message.results), std::move(message.loads), source);
+    spread_results(std::move(message), source);
   });
 }
 
@@ -70,7 +75,6 @@ void Reducer::on_view(const View& view) {
   }
   reports_.on_view();
   reported_load_position_ = spread_load_position_ = {view.get_base_step(), true};
-  loads_.assign(tree_.parent ? 0 : view.get_size(), {});
 
   // A result may have reached only some survivors, and those no longer contribute to it.
   ResultsMessage known;
@@ -121,20 +125,33 @@ void Reducer::on_commit(const CommitRecord& commit) {
   step_results_.drop_steps_through(commit.step);
 }
 
-void Reducer::add_contribution(const Contribution& contribution, const Token& token) {
-  if (!is_open(contribution.key)) return;
-  const auto [entry, is_new] = own_reports_.try_emplace(contribution.key);
+template <typename Function>
+void Reducer::update_own_report(ReductionKey key, std::size_t added_element_count, Function add_to_report) {
+  if (!is_open(key)) return;
+  const auto [entry, is_new] = own_reports_.try_emplace(key);
   auto& [report, is_reported, element_count] = entry->second;
-  if (is_new) report.partial = PartialReduction(contribution);
   is_reported = false;
-  open_element_count_ -= std::exchange(element_count, std::max(element_count, contribution.values.size()));
+  open_element_count_ -= std::exchange(element_count, std::max(element_count, added_element_count));
   open_element_count_ += element_count;
   try {
-    report.partial.add_contribution(contribution, token);
-    report.token_sum += token;
+    add_to_report(report, is_new);
   } catch (const Error& error) {
-    callbacks_.on_error(contribution.key.step, error.what());
+    callbacks_.on_error(key.step, error.what());
   }
+}
+
+void Reducer::add_contribution(const Contribution& contribution, const Token& token) {
+  update_own_report(contribution.key, contribution.values.size(), [&](Report& report, bool is_new) {
+    if (is_new) report.partial = PartialReduction(contribution);
+    report.partial.add_contribution(contribution, token);
+  });
+}
+
+void Reducer::add_partial(const PartialReduction& partial) {
+  update_own_report(partial.get_key(), partial.get_element_count(), [&](Report& report, bool is_new) {
+    if (is_new) report.partial = partial.create_empty();
+    report.partial.merge_partial(partial);
+  });
 }
 
 void Reducer::forward_partials() {
@@ -150,7 +167,8 @@ void Reducer::forward_complete_partials() {
     if (own.is_reported || !callbacks_.is_locally_complete(key)) continue;
     own.is_reported = true;
     if (advance_load_position(reported_load_position_, own.report.partial)) {
-      own.report.loads = {{tree_.rank, callbacks_.predict_load()}};
+      own.report.loads = {{tree_.rank, load_exchange_->predict_load()}};
+      load_exchange_->take_loads(own.report.loads, key.step, tree_);
     }
     reports_.set_own_report(key, own.report);
   }
@@ -185,7 +203,6 @@ Reducer::Report Reducer::merge_reports(ReductionKey key, const std::map<NodeId, 
     total.loads.insert(total.loads.end(), report.loads.begin(), report.loads.end());
     try {
       total.partial.merge_partial(report.partial);
-      total.token_sum += report.token_sum;
     } catch (const Error& error) {
       callbacks_.on_error(key.step, error.what());
     }
@@ -194,38 +211,36 @@ Reducer::Report Reducer::merge_reports(ReductionKey key, const std::map<NodeId, 
 }
 
 void Reducer::resolve_complete_reductions(const std::vector<ReductionKey>& keys) {
-  std::vector<ResolvedReduction> results;
-  bool has_loads = false;
+  ResultsMessage message;
   for (const ReductionKey key : keys) {
     Token token_sum;
-    for (const auto& [source, report] : *reports_.find_reports(key)) token_sum += report.token_sum;
+    for (const auto& [source, report] : *reports_.find_reports(key)) token_sum += report.partial.get_token_sum();
     if (token_sum != kTotalToken) continue;
     const Report total = reports_.merge_reports(key);
     if (!total.partial.is_complete()) continue;  // The declarations conflict.
-    results.push_back({key, total.partial.get_lifetime(), copy_doubles(total.partial.compute_values())});
-    has_loads |= advance_load_position(spread_load_position_, total.partial);
-    for (const auto& [rank, load] : total.loads) {
-      if (rank < loads_.size()) loads_[rank] = {load, key.step};
-    }
+    message.results.push_back({key, total.partial.get_lifetime(), copy_doubles(total.partial.compute_values())});
+    if (advance_load_position(spread_load_position_, total.partial)) message.plans.emplace();
   }
-  std::vector<PredictedLoad> loads;
-  if (has_loads) {
-    // A member without patches sends nothing.
-    for (const auto& [load, step] : loads_)
-      loads.push_back(step + kMaxReductionLag < spread_load_position_.first ? PredictedLoad{} : load);
-  }
-  spread_results(std::move(results), std::move(loads), messenger_.get_self());
+  spread_results(std::move(message), messenger_.get_self());
 }
 
-void Reducer::spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source) {
-  std::erase_if(results, [this](const ResolvedReduction& result) { return !is_open(result.key); });
-  if (results.empty()) return;
-  std::vector<NodeId> neighbors = list_neighbors();
-  std::erase(neighbors, source);
-  const ResultsMessage message{std::move(results), std::move(loads)};
-  send_results(messenger_, neighbors, message);
+void Reducer::spread_results(ResultsMessage message, NodeId source) {
+  std::erase_if(message.results, [this](const ResolvedReduction& result) { return !is_open(result.key); });
+  if (message.results.empty()) return;
+  if (message.plans) {
+    // Plans only come down the tree.
+    load_exchange_->add_plans(*message.plans, message.results.back().key.step);
+    for (std::size_t index = tree_.children.size(); index-- > 0;) {
+      send_results(messenger_, {tree_.children[index]},
+                   ResultsMessage{message.results, select_plans(*message.plans, tree_.get_child_subtree(index))});
+    }
+  } else {
+    std::vector<NodeId> neighbors = list_neighbors();
+    std::erase(neighbors, source);
+    send_results(messenger_, neighbors, message);
+  }
   for (const ResolvedReduction& result : message.results) store_result(result);
-  if (!message.loads.empty()) callbacks_.on_loads(message.loads);
+  if (message.plans) load_exchange_->apply_plan(*message.plans);
   callbacks_.on_results();
 }
 

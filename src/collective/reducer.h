@@ -8,7 +8,7 @@
 
 #include "base/commit_record.h"
 #include "base/partial_reduction.h"
-#include "collective/predicted_load.h"
+#include "collective/load_exchange.h"
 #include "collective/tree_aggregator.h"
 #include "platform/spill_map.h"
 #include "transport/messenger.h"
@@ -35,20 +35,21 @@ class Reducer {
     /// find_result has a result again for which load_result was called.
     std::function<void()> on_load;
     std::function<void(Step step, const std::string& reason)> on_error;
-    /// The members' loads travel with the first reduction of each step, and with its first persistent one.
-    std::function<PredictedLoad()> predict_load;
-    /// `loads` is by rank. Called before on_results.
-    std::function<void(const std::vector<PredictedLoad>& loads)> on_loads;
   };
 
   Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spill_files, std::uint64_t base_resident_bytes,
           Callbacks callbacks);
+
+  /// Before the first view. Loads and plans travel with the first reduction of each step, and its first persistent one.
+  void set_load_exchange(LoadExchange& exchange) { load_exchange_ = &exchange; }
 
   void on_view(const View& view);
   void on_commit(const CommitRecord& commit);
 
   /// `token` is the contributing patch's at the start of the step. Ignored if the result is known.
   void add_contribution(const Contribution& contribution, const Token& token);
+  /// The same for the combined contributions of several patches.
+  void add_partial(const PartialReduction& partial);
   /// Call when is_locally_complete may have become true.
   void forward_partials();
   /// True if this node has contributed to a reduction whose result it does not know.
@@ -67,11 +68,11 @@ class Reducer {
   [[nodiscard]] bool load_result(ReductionKey key) { return step_results_.load_value(key); }
 
  private:
+  struct ResultsMessage;
   struct Report {
     PartialReduction partial;
-    Token token_sum;  ///< Of `partial`.
     RankedLoads loads;
-    NUDGE_FIELDS(partial, token_sum, loads)
+    NUDGE_FIELDS(partial, loads)
   };
   struct OwnReport {
     Report report;
@@ -82,13 +83,16 @@ class Reducer {
   using LoadPosition = std::pair<Step, bool>;
 
   [[nodiscard]] bool is_open(ReductionKey key) const { return key.step > committed_step_ && !has_result(key); }
+  /// Calls `add_to_report(Report&, bool is_new)` if the reduction is open.
+  template <typename Function>
+  void update_own_report(ReductionKey key, std::size_t added_element_count, Function add_to_report);
   /// Returns true if the reduction is one that carries loads.
   static bool advance_load_position(LoadPosition& position, const PartialReduction& partial);
   [[nodiscard]] Report merge_reports(ReductionKey key, const std::map<NodeId, Report>& reports) const;
   void forward_complete_partials();
   void resolve_complete_reductions(const std::vector<ReductionKey>& keys);
   /// Stores the new ones of `results`, and passes them to every tree neighbor except `source`.
-  void spread_results(std::vector<ResolvedReduction> results, std::vector<PredictedLoad> loads, NodeId source);
+  void spread_results(ResultsMessage message, NodeId source);
   void store_result(const ResolvedReduction& result);
   /// Sends the next of `unsent_parts_` to the tree neighbors, whose replies then trigger the next call.
   void send_spilled_results();
@@ -96,6 +100,7 @@ class Reducer {
 
   Messenger& messenger_;
   Callbacks callbacks_;
+  LoadExchange* load_exchange_ = nullptr;
   TreePosition tree_;
   Step committed_step_;
   std::map<ReductionKey, OwnReport> own_reports_;
@@ -107,9 +112,7 @@ class Reducer {
   std::deque<std::uint32_t> unsent_parts_;  ///< Of `step_results_`, in this epoch.
   std::size_t missing_reply_count_ = 0;
   LoadPosition reported_load_position_;
-  // On the root.
-  LoadPosition spread_load_position_;
-  std::vector<std::pair<PredictedLoad, Step>> loads_;  ///< By rank: the newest load, and the step that carried it.
+  LoadPosition spread_load_position_;  ///< On the root.
 };
 
 }  // namespace nudge

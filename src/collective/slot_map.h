@@ -12,6 +12,14 @@ using Rank = std::uint32_t;
 /// A member keeps its slot when others leave or join, so links that follow from slots stay the same.
 using Slot = std::uint32_t;
 
+struct RankRange {
+  Rank begin = 0;
+  Rank end = 0;
+
+  [[nodiscard]] bool contains(Rank rank) const { return begin <= rank && rank < end; }
+  [[nodiscard]] Rank get_size() const { return end - begin; }
+};
+
 /// Ranks number the occupied slots in ascending order.
 class SlotMap {
  public:

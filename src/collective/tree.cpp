@@ -1,5 +1,7 @@
 #include "collective/tree.h"
 
+#include <utility>
+
 namespace nudge {
 
 TreePosition find_tree_position(const View& view, NodeId self) {
@@ -17,7 +19,7 @@ TreePosition find_tree_position(const View& view, NodeId self) {
       const Rank end = slots.count_ranks_below(block_begin + index * stride);
       if (end <= position.subtree_end) continue;
       position.children.push_back(view.get_id(position.subtree_end));
-      position.subtree_end = end;
+      position.child_ranks.push_back(std::exchange(position.subtree_end, end));
     }
   }
   return position;

@@ -18,6 +18,11 @@ struct TreePosition {
   Rank subtree_end = 0;  ///< One past the last rank of the subtree.
   std::optional<NodeId> parent;
   std::vector<NodeId> children;  ///< In rank order.
+  std::vector<Rank> child_ranks;
+
+  [[nodiscard]] RankRange get_child_subtree(std::size_t index) const {
+    return {child_ranks[index], index + 1 < child_ranks.size() ? child_ranks[index + 1] : subtree_end};
+  }
 };
 
 /// `self` is a member of `view`.

@@ -27,8 +27,8 @@ class TreeAggregator {
     std::function<void(const Key&)> on_root_update;
     /// Replaces on_root_update, with all rounds that have new reports. Optional.
     std::function<void(const std::vector<Key>&)> on_root_updates;
-    /// Returns false to drop a child's report. Optional.
-    std::function<bool(const Key&, NodeId child, const Report&)> accept_report;
+    /// Returns false to drop a child's report, which it may change. Optional.
+    std::function<bool(const Key&, NodeId child, Report&)> accept_report;
     /// Returns false to hold the round back, also beyond the timeout, until forward_reports is called. Optional.
     std::function<bool(const Key&)> may_forward;
     /// Optional if `Report` has merge_result(Report).

@@ -21,7 +21,10 @@ class Engine final : private EngineQueries {
   Engine(const EngineContext& context, Duration base_light_task_time);
 
   /// Before the first view.
-  void set_lender(TaskLender& lender) { lender_ = &lender; }
+  void set_lender(TaskLender& lender) {
+    lender_ = &lender;
+    reducer_.set_load_exchange(lender.get_load_exchange());
+  }
 
   /// Contributes everything retained again, because the old epoch's partial results are void.
   void on_view(const ViewPointer& view);

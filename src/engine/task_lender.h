@@ -1,9 +1,7 @@
 // What the engine tells the component that lends and borrows tasks.
 #pragma once
 
-#include <vector>
-
-#include "collective/predicted_load.h"
+#include "collective/load_exchange.h"
 #include "engine/activation.h"
 #include "platform/executor.h"
 
@@ -26,10 +24,8 @@ class TaskLender {
   /// Returns a task on a private copy of its patch if one precedes the ready queue's compute tasks, or else null.
   [[nodiscard]] virtual Job* acquire_job(std::size_t worker_index) = 0;
 
-  /// For a reduction to carry.
-  [[nodiscard]] virtual PredictedLoad predict_load() = 0;
-  /// `loads` is by rank. Called before the tasks that await the reduction become ready.
-  virtual void on_loads(const std::vector<PredictedLoad>& loads) = 0;
+  /// For the reductions, which carry loads and plans.
+  [[nodiscard]] virtual LoadExchange& get_load_exchange() = 0;
 
  protected:
   ~TaskLender() = default;

@@ -7,28 +7,49 @@ namespace {
 constexpr double kMaxPollShare = 0.01;
 constexpr double kPollMessagesPerChild = 3;
 
+RankedLoads concatenate_loads(Step /*step*/, const std::map<NodeId, RankedLoads>& reports) {
+  RankedLoads total;
+  for (const auto& [source, loads] : reports) total.insert(total.end(), loads.begin(), loads.end());
+  return total;
+}
+
 }  // namespace
 
-struct LoadPoll::LoadsMessage {
-  static constexpr MessageTraits kTraits{Protocol::kStealing, 7};
-  std::vector<PredictedLoad> loads;
-  NUDGE_FIELDS(loads)
+struct LoadPoll::PollMessage {
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 5};
+  Step step;
+  NUDGE_FIELDS(step)
 };
 
-LoadPoll::LoadPoll(const EngineContext& context, const LoanCosts& costs, TaskLender& lender)
-    : context_(context),
+struct LoadPoll::PlansMessage {
+  static constexpr MessageTraits kTraits{Protocol::kStealing, 7};
+  Step step;
+  MemberPlans plans;
+  NUDGE_FIELDS(step, plans)
+};
+
+LoadPoll::LoadPoll(Clock& clock, Messenger& messenger, const LoanCosts& costs, LoadExchange& exchange)
+    : clock_(clock),
+      messenger_(messenger),
       costs_(costs),
-      lender_(lender),
-      wave_(context.messenger, tree_, [this](const Request&, const auto& callback) {
-        callback(Result{{{tree_.rank, lender_.predict_load()}}});
-      }) {
-  context.messenger.subscribe<LoadsMessage>([this](NodeId, const LoadsMessage& message) { spread_loads(message); });
+      exchange_(exchange),
+      loads_(messenger, tree_,
+             {.on_root_update = std::bind_front(&LoadPoll::finish_poll, this),
+              .accept_report =
+                  [this](Step step, NodeId, RankedLoads& loads) {
+                    exchange_.take_loads(loads, step, tree_);
+                    return true;
+                  },
+              .merge_reports = concatenate_loads}) {
+  messenger.subscribe<PollMessage>([this](NodeId, const PollMessage& poll) { answer_poll(poll); });
+  messenger.subscribe<PlansMessage>([this](NodeId, PlansMessage message) { spread_plans(std::move(message)); });
 }
 
 void LoadPoll::on_view(const View& view) {
-  tree_ = find_tree_position(view, context_.messenger.get_self());
+  tree_ = find_tree_position(view, messenger_.get_self());
+  loads_.on_view();
   newest_step_ = std::max(newest_step_, view.get_base_step() + 1);
-  loads_step_ = newest_step_;
+  plans_step_ = newest_step_;
   next_poll_time_ = {};
 }
 
@@ -36,27 +57,37 @@ void LoadPoll::on_step(Step step) {
   if (step <= newest_step_) return;
   newest_step_ = step;
   // A lagged reduction ends up to two steps after its own has begun.
-  if (tree_.parent || tree_.children.empty() || step <= loads_step_ + 2) return;
-  if (context_.platform.clock.get_time() < next_poll_time_) return;
+  if (tree_.parent || tree_.children.empty() || step <= plans_step_ + 2) return;
+  if (clock_.get_time() < next_poll_time_) return;
   next_poll_time_ = TimePoint::max();
-  wave_.send_request({step}, [this](const Result& result) {
-    const double message_count = kPollMessagesPerChild * static_cast<double>(tree_.children.size());
-    next_poll_time_ =
-        context_.platform.clock.get_time() + from_seconds(message_count * costs_.get_message_seconds() / kMaxPollShare);
-    LoadsMessage message{std::vector<PredictedLoad>(tree_.subtree_end)};
-    for (const auto& [rank, load] : result.loads) {
-      if (rank < message.loads.size()) message.loads[rank] = load;
-    }
-    // Only a reduction postpones the next poll.
-    const Step reduction_step = loads_step_;
-    spread_loads(message);
-    loads_step_ = reduction_step;
-  });
+  messenger_.send(messenger_.get_self(), PollMessage{step});
 }
 
-void LoadPoll::spread_loads(const LoadsMessage& message) {
-  context_.messenger.send_to_all(tree_.children, message);
-  lender_.on_loads(message.loads);
+void LoadPoll::answer_poll(const PollMessage& poll) {
+  messenger_.send_to_all(tree_.children, poll);
+  RankedLoads loads{{tree_.rank, exchange_.predict_load()}};
+  exchange_.take_loads(loads, poll.step, tree_);
+  loads_.set_own_report(poll.step, std::move(loads));
+  loads_.forward_reports();
+}
+
+void LoadPoll::finish_poll(Step step) {
+  const double message_count = kPollMessagesPerChild * static_cast<double>(tree_.children.size());
+  next_poll_time_ = clock_.get_time() + from_seconds(message_count * costs_.get_message_seconds() / kMaxPollShare);
+  // Only a reduction postpones the next poll.
+  const Step reduction_step = plans_step_;
+  spread_plans({step});
+  plans_step_ = reduction_step;
+}
+
+void LoadPoll::spread_plans(PlansMessage message) {
+  loads_.close_round(message.step);
+  exchange_.add_plans(message.plans, message.step);
+  for (std::size_t index = tree_.children.size(); index-- > 0;) {
+    messenger_.send(tree_.children[index],
+                    PlansMessage{message.step, select_plans(message.plans, tree_.get_child_subtree(index))});
+  }
+  exchange_.apply_plan(message.plans);
 }
 
 }  // namespace nudge

@@ -1,45 +1,38 @@
-// Collects and spreads the members' loads in a run whose steps have no reduction to carry them.
+// Collects the members' loads and spreads the plans in a run whose steps have no reduction to carry them.
 #pragma once
 
-#include "collective/tree_request.h"
-#include "engine/engine_context.h"
-#include "engine/task_lender.h"
+#include "collective/load_exchange.h"
+#include "collective/tree_aggregator.h"
 #include "lending/loan_costs.h"
 
 namespace nudge {
 
 class LoadPoll {
  public:
-  LoadPoll(const EngineContext& context, const LoanCosts& costs, TaskLender& lender);
+  LoadPoll(Clock& clock, Messenger& messenger, const LoanCosts& costs, LoadExchange& exchange);
 
   void on_view(const View& view);
   /// The run has reached `step`.
   void on_step(Step step);
-  /// The loads have arrived, by either way.
-  void on_loads() { loads_step_ = newest_step_; }
+  /// The plans have come down the tree, by either way.
+  void on_plans() { plans_step_ = newest_step_; }
 
  private:
-  struct Request {
-    Step step;
-    NUDGE_FIELDS(step)
-  };
-  struct Result {
-    RankedLoads loads;
-    NUDGE_FIELDS(loads)
+  struct PollMessage;
+  struct PlansMessage;
 
-    void merge_result(const Result& other) { loads.insert(loads.end(), other.loads.begin(), other.loads.end()); }
-  };
-  struct LoadsMessage;
+  void answer_poll(const PollMessage& poll);
+  void finish_poll(Step step);
+  void spread_plans(PlansMessage message);
 
-  void spread_loads(const LoadsMessage& message);
-
-  const EngineContext& context_;
+  Clock& clock_;
+  Messenger& messenger_;
   const LoanCosts& costs_;
-  TaskLender& lender_;
+  LoadExchange& exchange_;
   TreePosition tree_;
-  TreeRequest<Request, Result, MessageTraits{Protocol::kStealing, 5}> wave_;
+  TreeAggregator<Step, RankedLoads, MessageTraits{Protocol::kStealing, 6}> loads_;
   Step newest_step_;
-  Step loads_step_;
+  Step plans_step_;
   TimePoint next_poll_time_;  ///< The maximum while a poll runs.
 };
 

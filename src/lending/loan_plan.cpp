@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <queue>
 
-#include "base/hash.h"
+#include "health/wait_meter.h"
 #include "lending/loan_costs.h"
+#include "nudge/core.h"
 
 namespace nudge {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 /// Predictions are not more exact than this share of a step. Requests even out the rest.
 constexpr double kPlanTolerance = 0.01;
 constexpr int kPassCount = 4;
+constexpr Duration kPlanTimePerMember = std::chrono::nanoseconds(400);
 
 struct PlannedMember {
   double seconds_per_task_second = 0;
@@ -56,39 +58,56 @@ double compute_capacity_seconds(const PlannedMember& thief, double victim_finish
 
 }  // namespace
 
-PartnerGraph::PartnerGraph(ViewPointer view) : view_(std::move(view)) {
-  const Slot slot_count = view_->get_slots().get_slot_count();
-  for (std::uint64_t seed = 1; offsets_.size() + 1 < std::min<std::size_t>(kMaxPartnerCount, slot_count); ++seed) {
-    const auto offset = static_cast<Slot>(1 + mix_bits(seed) % (slot_count - 1));
-    if (std::ranges::count(offsets_, offset) > 0) continue;
-    offsets_.push_back(offset);
-    if (2 * offset != slot_count) offsets_.push_back(slot_count - offset);
+GroupPlanner::GroupPlanner(const PartnerGraph& graph, RankRange group)
+    : roster_(std::span(graph.get_view().get_members()).subspan(group.begin, group.get_size())), group_(group) {
+  for (Rank rank = group.begin; rank < group.end; ++rank) {
+    for (Rank& partner : partners_.emplace_back(graph.list_partners(rank))) partner -= group.begin;
   }
-  // Work that follows consecutive offsets must not return to where it came from.
-  std::ranges::stable_partition(offsets_, [&](Slot offset) { return 2 * offset < slot_count; });
 }
 
-SmallVector<Rank, PartnerGraph::kMaxPartnerCount> PartnerGraph::list_partners(Rank rank) const {
-  const SlotMap& slots = view_->get_slots();
-  const Slot own_slot = slots.get_slot(rank);
-  SmallVector<Rank, kMaxPartnerCount> partners;
-  for (const Slot offset : offsets_) {
-    const Slot slot = (own_slot + offset) % slots.get_slot_count();
-    const Rank partner = slots.count_ranks_below(slot);
-    if (slots.count_ranks_below(slot + 1) > partner) partners.push_back(partner);
+MemberPlans GroupPlanner::plan_loans(std::span<const PredictedLoad> loads) const {
+  NUDGE_CHECK(loads.size() == roster_.size());
+  charge_simulated_time(kPlanTimePerMember * std::ssize(loads));
+  std::vector<double> slowdowns(loads.size());
+  std::ranges::transform(loads, slowdowns.begin(), [](const PredictedLoad& load) { return load.slowdown.get_value(); });
+  const CompactFloat median_slowdown(std::max(1.0, compute_median(std::move(slowdowns))));
+  const auto can_lend = [](const PredictedLoad& load) { return load.lendable_seconds.get_value() > 0; };
+  const bool can_any_lend = std::ranges::any_of(loads, can_lend);
+  // The other groups are taken to be like this one, unless it has no work.
+  const bool can_others_lend =
+      can_any_lend || std::ranges::all_of(loads, [](const auto& load) { return load.task_seconds.get_value() == 0; });
+  const auto can_member_lend = [&](Rank rank) { return rank < loads.size() ? can_lend(loads[rank]) : can_others_lend; };
+  const auto has_lendable_tasks = [&](Rank rank) {
+    if (rank >= loads.size() || loads[rank].task_seconds.get_value() > 0) return can_member_lend(rank);
+    // A member without work of its own may have borrowed some.
+    return std::ranges::any_of(partners_[rank], can_member_lend);
+  };
+
+  const LentSeconds lent_seconds = can_any_lend ? compute_lent_seconds(loads) : LentSeconds(loads.size());
+  MemberPlans plans;
+  plans.reserve(loads.size());
+  for (const PredictedLoad& load : loads) {
+    const auto rank = static_cast<Rank>(plans.size());
+    std::vector<PartnerPlan> partners;
+    partners.reserve(partners_[rank].size());
+    for (const Rank partner : partners_[rank]) {
+      partners.push_back({CompactFloat(lent_seconds[rank][partners.size()]),
+                          partner < loads.size() ? loads[partner].slowdown : median_slowdown,
+                          has_lendable_tasks(partner)});
+    }
+    plans.push_back(
+        {group_.begin + rank, median_slowdown, load.lendable_seconds, load.message_seconds, std::move(partners)});
   }
-  return partners;
+  return plans;
 }
 
-std::map<Rank, double> plan_loans(const PartnerGraph& graph, std::span<const PredictedLoad> loads, Rank owner) {
-  const std::vector<Member>& roster = graph.get_view().get_members();
-  NUDGE_CHECK(loads.size() == roster.size());
+GroupPlanner::LentSeconds GroupPlanner::compute_lent_seconds(std::span<const PredictedLoad> loads) const {
   std::vector<PlannedMember> members;
   members.reserve(loads.size());
   for (const PredictedLoad& load : loads) {
-    const double rate = std::max(load.slowdown.get_value(), 1.0) / std::max(roster[members.size()].worker_count, 1U);
+    const double rate = std::max(load.slowdown.get_value(), 1.0) / std::max(roster_[members.size()].worker_count, 1U);
     members.push_back({rate, rate * load.task_seconds.get_value(), load.lendable_seconds.get_value(),
-                       roster[members.size()].is_active()});
+                       roster_[members.size()].is_active()});
   }
   const double target_seconds = compute_target_seconds(members, loads);
   std::priority_queue<std::pair<double, Rank>> overloaded;
@@ -104,7 +123,10 @@ std::map<Rank, double> plan_loans(const PartnerGraph& graph, std::span<const Pre
     return !overloaded.empty();
   };
 
-  std::map<Rank, double> lent_seconds;
+  LentSeconds lent_seconds(members.size());
+  const auto add_loan = [&](Rank owner, Rank thief, double seconds) {
+    lent_seconds[owner][std::ranges::find(partners_[owner], thief) - partners_[owner].begin()] += seconds;
+  };
   while (has_victim()) {
     const auto [finish_seconds, victim_rank] = overloaded.top();
     overloaded.pop();
@@ -118,11 +140,11 @@ std::map<Rank, double> plan_loans(const PartnerGraph& graph, std::span<const Pre
     if (finish_seconds != victim.finish_seconds || surplus_seconds <= min_seconds) continue;
 
     Rank thief_rank = victim_rank;
-    for (const Rank partner : graph.list_partners(victim_rank)) {
-      if (members[partner].finish_seconds < members[thief_rank].finish_seconds && members[partner].may_borrow) {
-        thief_rank = partner;
-      }
+    for (const Rank partner : partners_[victim_rank]) {
+      if (partner >= members.size() || !members[partner].may_borrow) continue;
+      if (members[partner].finish_seconds < members[thief_rank].finish_seconds) thief_rank = partner;
     }
+    if (thief_rank == victim_rank) continue;
     PlannedMember& thief = members[thief_rank];
     const double capacity_seconds = compute_capacity_seconds(thief, finish_seconds, target_seconds);
     const double seconds = std::min({(surplus_seconds + message_seconds) / (1 - transfer_share),
@@ -133,10 +155,9 @@ std::map<Rank, double> plan_loans(const PartnerGraph& graph, std::span<const Pre
     thief.finish_seconds += thief.seconds_per_task_second * (message_seconds + seconds * (1 + transfer_share));
     push_if_overloaded(victim_rank);
     push_if_overloaded(thief_rank);
-    if (victim_rank == owner) lent_seconds[thief_rank] += seconds;
-    if (thief_rank == owner) lent_seconds[victim_rank] -= seconds;
+    add_loan(victim_rank, thief_rank, seconds);
+    add_loan(thief_rank, victim_rank, -seconds);
   }
-  std::erase_if(lent_seconds, [](const auto& loan) { return loan.second <= 0; });
   return lent_seconds;
 }
 

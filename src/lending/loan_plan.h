@@ -1,35 +1,35 @@
-// The fixed lending graph, and the loans that every node derives from the same table of loads.
+// The loans that even out the predicted loads of a group.
 #pragma once
 
-#include <map>
+#include <array>
 #include <span>
 #include <vector>
 
-#include "base/small_vector.h"
-#include "collective/predicted_load.h"
-#include "collective/view.h"
+#include "collective/load_exchange.h"
+#include "lending/partner_graph.h"
 
 namespace nudge {
 
-/// A member's partners are at symmetric pseudorandom offsets from its slot. So a member that leaves or joins changes
-/// only its own edges.
-class PartnerGraph {
+class GroupPlanner {
  public:
-  static constexpr std::size_t kMaxPartnerCount = 12;
+  /// The view of `graph` must outlive this.
+  GroupPlanner(const PartnerGraph& graph, RankRange group);
 
-  explicit PartnerGraph(ViewPointer view);
-
-  [[nodiscard]] SmallVector<Rank, kMaxPartnerCount> list_partners(Rank rank) const;
-  [[nodiscard]] const View& get_view() const { return *view_; }
+  [[nodiscard]] RankRange get_group() const { return group_; }
+  /// Moves work from the member that would finish last to its earliest partner in the group, until no move is worth its
+  /// cost. `loads` and the result are by rank, from the group's first.
+  [[nodiscard]] MemberPlans plan_loans(std::span<const PredictedLoad> loads) const;
 
  private:
-  ViewPointer view_;
-  std::vector<Slot> offsets_;
-};
+  /// By member, and then in the order of its partners. Negative for borrowed work.
+  using LentSeconds = std::vector<std::array<double, PartnerGraph::kMaxPartnerCount>>;
 
-/// Moves work from the member that would finish last to its earliest partner, until no move is worth its cost. `loads`
-/// is by rank. Returns the task seconds that `owner` lends in one step, by thief.
-[[nodiscard]] std::map<Rank, double> plan_loans(const PartnerGraph& graph, std::span<const PredictedLoad> loads,
-                                                Rank owner);
+  [[nodiscard]] LentSeconds compute_lent_seconds(std::span<const PredictedLoad> loads) const;
+
+  std::span<const Member> roster_;
+  RankRange group_;
+  /// Here and in the planning, ranks count from the group's first. So those outside it are at least its size.
+  std::vector<PartnerGraph::Partners> partners_;
+};
 
 }  // namespace nudge

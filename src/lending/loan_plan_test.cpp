@@ -21,21 +21,25 @@ PredictedLoad create_load(double task_seconds) {
   return {CompactFloat(task_seconds), CompactFloat(task_seconds), CompactFloat(0.01), CompactFloat(1e-4)};
 }
 
-/// Each member derives its own loans.
 std::vector<double> compute_planned_seconds(const PartnerGraph& graph, const std::vector<PredictedLoad>& loads) {
   std::vector<double> seconds(loads.size());
-  for (Rank owner = 0; owner < loads.size(); ++owner) {
-    seconds[owner] += loads[owner].task_seconds.get_value();
-    for (const auto& [thief, lent_seconds] : plan_loans(graph, loads, owner)) {
-      seconds[owner] -= lent_seconds;
-      seconds[thief] += lent_seconds;
+  for (RankRange group; group.end < loads.size();) {
+    group = graph.find_group(group.end);
+    const auto group_loads = std::span(loads).subspan(group.begin, group.get_size());
+    for (const MemberPlan& plan : GroupPlanner(graph, group).plan_loans(group_loads)) {
+      seconds[plan.rank] += loads[plan.rank].task_seconds.get_value();
+      for (std::size_t index = 0; const Rank thief : graph.list_partners(plan.rank)) {
+        const double lent_seconds = plan.partners.at(index++).lent_seconds.get_value();
+        seconds[plan.rank] -= lent_seconds;
+        seconds[thief] += lent_seconds;
+      }
     }
   }
   return seconds;
 }
 
 TEST(PartnerGraphTest, IsSymmetricAndBoundedAlsoWithVacantSlots) {
-  for (const std::size_t member_count : {2, 3, 4, 12, 13, 14, 16, 200, 2000}) {
+  for (const std::size_t member_count : {2, 3, 4, 12, 13, 14, 16, 200, 383, 384, 639, 2000}) {
     std::vector<Member> members = create_members(member_count);
     const View full_view(Epoch{1}, Step{}, members);
     members.erase(members.begin() + 1);
@@ -51,10 +55,17 @@ TEST(PartnerGraphTest, IsSymmetricAndBoundedAlsoWithVacantSlots) {
   }
 }
 
+TEST(PartnerGraphTest, JoinsASmallLastBlockToThePrecedingGroup) {
+  EXPECT_EQ(create_graph(create_members(383)).find_group(382).get_size(), 383);
+  const PartnerGraph graph = create_graph(create_members(513));
+  EXPECT_EQ(graph.find_group(255).get_size(), 256);
+  EXPECT_EQ(graph.find_group(512).begin, 256);
+}
+
 TEST(LoanPlanTest, LendsNothingWithinThePredictionError) {
   std::vector<PredictedLoad> loads(50, create_load(1));
   loads[7] = create_load(1.008);
-  EXPECT_THAT(plan_loans(create_graph(create_members(50)), loads, 7), testing::IsEmpty());
+  EXPECT_EQ(compute_planned_seconds(create_graph(create_members(50)), loads)[7], loads[7].task_seconds.get_value());
 }
 
 TEST(LoanPlanTest, EvensOutRandomLoads) {
@@ -63,6 +74,14 @@ TEST(LoanPlanTest, EvensOutRandomLoads) {
     loads.push_back(create_load(0.5 + static_cast<double>(mix_bits(rank) % 1000) / 1000));
   }
   EXPECT_THAT(compute_planned_seconds(create_graph(create_members(300)), loads), testing::Each(testing::Lt(1.08)));
+}
+
+TEST(LoanPlanTest, EvensOutEachGroupOfALargeCluster) {
+  std::vector<PredictedLoad> loads;
+  for (std::uint64_t rank = 0; rank < 1100; ++rank) {
+    loads.push_back(create_load(0.5 + static_cast<double>(mix_bits(rank) % 1000) / 1000));
+  }
+  EXPECT_THAT(compute_planned_seconds(create_graph(create_members(1100)), loads), testing::Each(testing::Lt(1.12)));
 }
 
 TEST(LoanPlanTest, PassesASurplusOnBeyondThePartners) {

@@ -4,8 +4,6 @@
 
 #include "base/hash.h"
 
-#include "health/wait_meter.h"
-
 namespace nudge {
 namespace {
 
@@ -40,7 +38,9 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
                   loans_.add_results({}, {&result, 1});
                 }),
       audits_(context, costs_, core_, loans_, borrower_, audit_fraction),
-      poll_(context, costs_, *this),
+      planner_(context.platform, context.messenger, costs_, mode == LendingMode::kCostBased,
+               {.predict_load = [this] { return meter_.predict_load(costs_); },
+                .on_plan = std::bind_front(&LoanScheduler::apply_plan, this)}),
       requests_(costs_, worker_count_),
       request_timer_(context.platform.clock, [this] { request_tasks(context_.platform.clock.get_time()); }),
       backup_timer_(context.platform.clock, [this] { context_.platform.executor.wake_worker(); }) {
@@ -60,7 +60,7 @@ void LoanScheduler::on_view(const ViewPointer& view) {
   loans_.on_view(*view, failed_peers_);
   borrower_.on_view(*view, failed_peers_);
   failed_peers_.clear();
-  poll_.on_view(*view);
+  planner_.on_view(view);
   view_ = view;
   update_costs();
   rank_ = view->find_rank(context_.messenger.get_self()).value();
@@ -68,9 +68,9 @@ void LoanScheduler::on_view(const ViewPointer& view) {
   blocked_stage_.reset();
   partners_.clear();
   std::vector<NodeId> ids;
-  for (const Rank rank : graph_.emplace(view).list_partners(rank_)) {
+  for (const Rank rank : planner_.get_graph().list_partners(rank_)) {
     const Member& member = view->get_members()[rank];
-    partners_.push_back({member.id, rank, static_cast<double>(member.worker_count)});
+    partners_.push_back({member.id, static_cast<double>(member.worker_count)});
     ids.push_back(member.id);
   }
   // Audits alone need only one link.
@@ -91,7 +91,7 @@ void LoanScheduler::begin_step(Step step) {
   newest_step_ = step;
   requests_.begin_step();
   update_costs();
-  if (mode_ == LendingMode::kCostBased) poll_.on_step(step);
+  planner_.on_step(step);
 }
 
 void LoanScheduler::on_task_ready(const Activation& activation, TaskIndex task) {
@@ -157,28 +157,17 @@ std::optional<TaskPriority> LoanScheduler::find_own_priority() {
   return kInteriorPriority | (make_stage_key(context_.counters.computed_step + 2, 0) - 1);
 }
 
-PredictedLoad LoanScheduler::predict_load() {
-  return mode_ == LendingMode::kCostBased ? meter_.predict_load(costs_) : PredictedLoad{};
-}
-
-void LoanScheduler::on_loads(const std::vector<PredictedLoad>& loads) {
-  if (mode_ != LendingMode::kCostBased || !graph_ || loads.size() != graph_->get_view().get_size()) return;
-  poll_.on_loads();
-  std::vector<double> slowdowns(loads.size());
-  std::ranges::transform(loads, slowdowns.begin(), [](const PredictedLoad& load) { return load.slowdown.get_value(); });
-  median_slowdown_ = std::max(1.0, compute_median(std::move(slowdowns)));
-  const double lendable_seconds = loads[rank_].lendable_seconds.get_value();
-  const auto plan = lendable_seconds > 0 ? plan_loans(*graph_, loads, rank_) : std::map<Rank, double>();
-  const double stage_count = std::max(
-      1.0, meter_.get_slowdown() * loads[rank_].message_seconds.get_value() / (2 * costs_.get_message_seconds()));
-  for (Partner& partner : partners_) {
-    const double planned_seconds = plan.contains(partner.rank) ? plan.at(partner.rank) : 0;
-    partner.slowdown = loads[partner.rank].slowdown.get_value();
-    // A partner without work of its own may have borrowed some.
-    const auto can_lend = [&](Rank rank) { return loads[rank].lendable_seconds.get_value() > 0; };
-    partner.has_lendable_tasks = loads[partner.rank].task_seconds.get_value() > 0
-                                     ? can_lend(partner.rank)
-                                     : std::ranges::any_of(graph_->list_partners(partner.rank), can_lend);
+void LoanScheduler::apply_plan(const MemberPlan& plan) {
+  if (plan.partners.size() != partners_.size()) return;
+  median_slowdown_ = plan.median_slowdown.get_value();
+  const double lendable_seconds = plan.lendable_seconds.get_value();
+  const double stage_count =
+      std::max(1.0, meter_.get_slowdown() * plan.message_seconds.get_value() / (2 * costs_.get_message_seconds()));
+  for (std::size_t index = 0; index < partners_.size(); ++index) {
+    Partner& partner = partners_[index];
+    const double planned_seconds = plan.partners[index].lent_seconds.get_value();
+    partner.slowdown = plan.partners[index].slowdown.get_value();
+    partner.has_lendable_tasks = plan.partners[index].has_lendable_tasks;
     has_seen_lendable_work_ |= partner.has_lendable_tasks;
     partner.planned_share = planned_seconds > 0 ? planned_seconds / lendable_seconds : 0;
     partner.owed_seconds = 0;

@@ -10,8 +10,7 @@
 #include "lending/audit_sampler.h"
 #include "lending/borrower.h"
 #include "lending/load_meter.h"
-#include "lending/load_poll.h"
-#include "lending/loan_plan.h"
+#include "lending/load_planner.h"
 #include "lending/loan_table.h"
 #include "lending/request_schedule.h"
 
@@ -41,13 +40,11 @@ class LoanScheduler final : public TaskLender {
   void on_dispatch(std::size_t worker_index, double estimated_seconds) override;
   void on_compute_end(std::size_t worker_index, Duration cpu_time) override;
   [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
-  [[nodiscard]] PredictedLoad predict_load() override;
-  void on_loads(const std::vector<PredictedLoad>& loads) override;
+  [[nodiscard]] LoadExchange& get_load_exchange() override { return planner_; }
 
  private:
   struct Partner {
     NodeId id;
-    Rank rank = 0;
     double worker_count = 1;
     double slowdown = 1;
     bool has_lendable_tasks = true;
@@ -64,6 +61,7 @@ class LoanScheduler final : public TaskLender {
 
   void update_costs();
   void begin_step(Step step);
+  void apply_plan(const MemberPlan& plan);
   void receive_request(NodeId thief, const StealRequest& request);
   void receive_loan(NodeId owner, LoanMessage message);
   /// Of the work that an idle worker would take from the engine, if there is any.
@@ -101,12 +99,11 @@ class LoanScheduler final : public TaskLender {
   LoanTable loans_;
   Borrower borrower_;
   AuditSampler audits_;
-  LoadPoll poll_;
+  LoadPlanner planner_;
   RequestSchedule requests_;
   ViewPointer view_;
   /// The members whose links have failed in this epoch, perhaps with loans or results in transit.
   std::set<NodeId> failed_peers_;
-  std::optional<PartnerGraph> graph_;
   Rank rank_ = 0;
   bool is_active_ = true;
   bool has_seen_lendable_work_ = false;
