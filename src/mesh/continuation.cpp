@@ -4,16 +4,11 @@
 #include <algorithm>
 #include <bitset>
 
-#include "mesh/region.h"
-#include "mesh/state_checks.h"
+#include "mesh/patch_stage.h"
 #include "mesh/stored_layout.h"
 
 namespace nudge::mesh {
 namespace {
-
-std::string get_entry(const Configuration& configuration, const std::string& key) {
-  return configuration.contains(key) ? configuration.at(key) : "unset";
-}
 
 /// Any other entry of the mesh library determines the patches' ids, shapes, links or coordinates.
 bool is_changeable_entry(const std::string& key) {
@@ -44,27 +39,12 @@ bool has_form_of_gather_tree(ConstBytes bytes) {
 
 class PatchConverter {
  public:
-  PatchConverter(std::shared_ptr<const Program> program, const Configuration& former, const Configuration& current)
+  PatchConverter(std::shared_ptr<const Program> program, const Configuration& former)
       : program_(std::move(program)),
-        former_fields_(find_stored_indices(former, "amr.field.")),
         former_scalars_(find_stored_indices(former, "amr.scalar.")),
         former_cache_blocks_(find_stored_indices(former, "amr.cache_block.")),
         reductions_(*program_, former) {
-    for (const Field field : program_->persistent_fields) {
-      const std::string& name = program_->fields[field.index].name;
-      if (!former_fields_.contains(name)) {
-        new_fields_.push_back(field);
-        continue;
-      }
-      for (const char* option : {"component_count", "face_axis"}) {
-        const std::string former_value =
-            get_entry(former, fmt::format("amr.field.{}.{}", former_fields_.at(name), option));
-        const std::string value = get_entry(current, fmt::format("amr.field.{}.{}", field.index, option));
-        if (former_value == value) continue;
-        throw Error(fmt::format("the {} of field '{}' is {} there and {} here. Rename the field to initialize it anew",
-                                option, name, former_value, value));
-      }
-    }
+    for (const auto& data : program_->patch_data) conversions_.push_back(data->plan_conversion(former));
   }
 
   void operator()(PatchEditor& former, PatchEditor& patch) const {
@@ -72,18 +52,7 @@ class PatchConverter {
     const Descriptor stored(former.get_descriptor());
     PatchStage stage(*program_, patch.get_id(), stored.header.location);
     stage.descriptor.set_links(convert_links(stored));
-    if (!new_fields_.empty()) {
-      run_initializer(stage, patch);
-      check_finite_fields(stage, patch, new_fields_, "the initializer");
-    }
-    stage.descriptor.header.payload_size_bytes = stored.header.payload_size_bytes;
-    patch.move_block(kPayloadBlock, Lifetime::kPersistent, former, kPayloadBlock);
-    for (const Field field : program_->persistent_fields) {
-      const auto match = former_fields_.find(program_->fields[field.index].name);
-      if (match == former_fields_.end()) continue;
-      patch.move_block(get_current_block(field), Lifetime::kPersistent, former,
-                       get_current_block({static_cast<std::uint32_t>(match->second)}));
-    }
+    for (const DataConversion& conversion : conversions_) conversion.convert(former, {stage, patch});
     // They are part of the digest, also in the steps that do not compute them again.
     for (const auto& [name, block] : program_->cache_blocks) {
       const auto match = former_cache_blocks_.find(name);
@@ -102,9 +71,9 @@ class PatchConverter {
   /// A block of a subclass or a wrapper has no place in the converted patch.
   void check_blocks_are_known(const PatchEditor& former) const {
     std::bitset<kMaxBlockCount> is_known;
-    is_known.set(kPayloadBlock);
-    for (const auto& [name, index] : former_fields_)
-      is_known.set(get_current_block({static_cast<std::uint32_t>(index)}));
+    for (const DataConversion& conversion : conversions_) {
+      for (const BlockId block : conversion.former_blocks) is_known.set(block);
+    }
     for (const auto& [name, block] : former_cache_blocks_) is_known.set(block);
     const bool can_have_unnamed_trees = former_cache_blocks_.empty() && program_->topology.get_options().max_level > 0;
     for (BlockId block = 0; block < kMaxBlockCount; ++block) {
@@ -140,11 +109,10 @@ class PatchConverter {
   }
 
   std::shared_ptr<const Program> program_;
-  StoredIndices former_fields_;
   StoredIndices former_scalars_;
   StoredIndices former_cache_blocks_;
   InheritedReductions reductions_;
-  std::vector<Field> new_fields_;
+  std::vector<DataConversion> conversions_;
 };
 
 }  // namespace
@@ -173,7 +141,7 @@ Continuation SimulationBase::plan_continuation(const Configuration& former_confi
     }
     return reductions;
   };
-  return {PatchConverter(program_, former_configuration, configuration), convert_reductions};
+  return {PatchConverter(program_, former_configuration), convert_reductions};
 }
 
 }  // namespace nudge::mesh

@@ -54,26 +54,27 @@ class BranchOperation final : public Operation {
   bool is_jump_likely_;
 };
 
-/// Saves the fields before the first attempt of a retry, or restores them before a later one.
+/// Saves the patch data before the first attempt of a retry, or restores them before a later one.
 class RetryBackupOperation final : public Operation {
  public:
   explicit RetryBackupOperation(bool restores) : Operation("retry"), restores_(restores) {}
 
   void compile(Program& program) override {
-    for (const Field field : program.persistent_fields) add_backup(program, field);
+    for (const auto& data : program.patch_data) {
+      for (const BlockId block : data->list_blocks()) add_backup(program, block, Lifetime::kPersistent);
+    }
   }
 
-  void add_backup(Program& program, Field field) {
-    backups_.emplace_back(field,
-                          program.reserve_block(fmt::format("backup of field '{}'", program.fields[field.index].name)));
+  void add_backup(Program& program, BlockId block, Lifetime lifetime) {
+    backups_.push_back({block, program.reserve_block("backup of " + program.block_names[block]), lifetime});
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
-    for (const auto& [field, backup] : backups_) {
+    for (const auto& [block, backup, lifetime] : backups_) {
       if (restores_) {
-        copy_block(outcome.get_patch(), backup, get_current_block(field), stage.program.fields[field.index].lifetime);
+        copy_block(outcome.get_patch(), backup, block, lifetime);
       } else {
-        copy_block(outcome.get_patch(), get_current_block(field), backup, Lifetime::kStep);
+        copy_block(outcome.get_patch(), block, backup, Lifetime::kStep);
       }
     }
     back_up_open_contributions(stage.program, outcome.get_patch(), restores_);
@@ -86,7 +87,7 @@ class RetryBackupOperation final : public Operation {
 
  private:
   bool restores_;
-  std::vector<std::pair<Field, BlockId>> backups_;
+  std::vector<BlockBackup> backups_;
 };
 
 void check_outside_subcycle(const Program& program, std::string_view function) {
@@ -131,8 +132,8 @@ void compile_temporary_backups(Program& program) {
     }
     for (const Field field : changed_fields) {
       if (program.fields[field.index].lifetime != Lifetime::kStep || !is_live_after(program, *save, field)) continue;
-      save->add_backup(program, field);
-      backup->add_backup(program, field);
+      save->add_backup(program, get_current_block(field), Lifetime::kStep);
+      backup->add_backup(program, get_current_block(field), Lifetime::kStep);
     }
     save = nullptr;
   }

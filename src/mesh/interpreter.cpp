@@ -48,7 +48,7 @@ void SimulationBase::initialize_patch(PatchEditor& patch) const {
   const PatchLocation location = topology.get_numbering().get_location(patch.get_id());
   PatchStage stage(program, patch.get_id(), location);
   stage.descriptor.set_links(topology.create_links(location, topology.list_root_neighborhood(location)));
-  run_initializer(stage, patch);
+  for (const auto& data : program.patch_data) data->initialize_patch({stage, patch});
   check_finite_fields(stage, patch, program.persistent_fields, "the initializer");
   stage.descriptor.store_to(patch);
 }

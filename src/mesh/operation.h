@@ -95,6 +95,13 @@ class ActionOperation final : public Operation {
   Action action_;
 };
 
+/// A block that is changed tentatively, and the block that keeps its former bytes.
+struct BlockBackup {
+  BlockId current;
+  BlockId backup;
+  Lifetime lifetime;  ///< Of the current block.
+};
+
 void copy_block(PatchEditor& patch, BlockId source, BlockId target, Lifetime lifetime);
 
 template <typename Handle>

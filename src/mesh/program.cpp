@@ -38,6 +38,7 @@ void compile_operations(Program& program) {
   program.stage_fields.inherit_options(program);
   for (const auto& operation : program.operations) check_accesses(program, *operation);
   reserve_field_blocks(program);
+  for (const auto& data : program.patch_data) data->reserve_blocks(program);
   compile_reductions(program);
   add_regrid_operations(program);
   for (const auto& operation : program.operations) operation->compile(program);

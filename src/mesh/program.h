@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "mesh/operation.h"
+#include "mesh/patch_data.h"
 #include "mesh/reductions.h"
 #include "mesh/stage_fields.h"
 #include "mesh/topology.h"
@@ -82,6 +83,7 @@ struct Program {
   Topology topology;
   std::vector<FieldSpec> fields;
   std::vector<Field> persistent_fields;
+  std::vector<std::unique_ptr<PatchData>> patch_data;
   std::vector<ReductionSpec> reductions;
   std::vector<ScalarSpec> scalars;
   std::vector<std::unique_ptr<Operation>> operations;

@@ -6,21 +6,14 @@
 #include <algorithm>
 
 #include "mesh/admissible_cells.h"
+#include "mesh/field_data.h"
 #include "mesh/halo.h"
-#include "mesh/prolongation.h"
 #include "mesh/region.h"
 #include "mesh/regrid_agreement.h"
-#include "mesh/shared_faces.h"
 #include "mesh/state_checks.h"
-#include "mesh/volume_weights.h"
 
 namespace nudge::mesh {
 namespace {
-
-bool is_first_child(const PatchStage& stage, const PatchLocation& location) {
-  const Topology& topology = stage.program.topology;
-  return topology.list_children(topology.get_parent(location)).front() == location;
-}
 
 /// Returns the state of a patch that replaces that of `stage`.
 PatchStage create_successor(const PatchStage& stage, const PatchLocation& location,
@@ -39,6 +32,19 @@ void complete_successor(PatchStage& successor, PatchEditor& patch) {
   check_finite_fields(successor, patch, successor.program.persistent_fields,
                       successor.is_setup_step() ? "the initializer of a child" : "a regrid");
   successor.descriptor.store_to(patch);
+}
+
+/// A section is its size, and then that many bytes.
+void append_section(std::vector<std::byte>& bytes, ConstBytes section) {
+  const std::uint64_t size_bytes = section.size();
+  for (const ConstBytes part : {ConstBytes(as_bytes(std::span(&size_bytes, 1))), section})
+    bytes.insert(bytes.end(), part.begin(), part.end());
+}
+
+ConstBytes take_section(ConstBytes& bytes) {
+  const ConstBytes section = bytes.subspan(sizeof(std::uint64_t), view_as<std::uint64_t>(bytes).front());
+  bytes = bytes.subspan(sizeof(std::uint64_t) + section.size());
+  return section;
 }
 
 /// Refuses to store a state that is not finite, or that a flux correction has made inadmissible.
@@ -121,47 +127,24 @@ class PublishPlanOperation final : public ApplyPlanOperation {
 
 class RefineOperation final : public ApplyPlanOperation {
  public:
-  RefineOperation(const RefinementSourceOperation& source, const ShareFacesOperation& shared_faces)
-      : ApplyPlanOperation("refine"), source_(source), shared_faces_(shared_faces) {}
+  RefineOperation() : ApplyPlanOperation("refine") {}
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
     if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return index + 1;
-    PatchEditor& parent = outcome.get_patch();
-    const std::vector<PatchLocation> neighborhood = list_new_neighborhood(stage, parent);
+    const EditedPatch parent{stage, outcome.get_patch()};
+    const std::vector<PatchLocation> neighborhood = list_new_neighborhood(stage, parent.blocks);
     for (const PatchLocation& location : stage.program.topology.list_children(stage.get_location())) {
       PatchStage successor = create_successor(stage, location, neighborhood);
-      PatchEditor& child = outcome.spawn(successor.id);
-      if (is_first_child(stage, location)) {
-        child.move_block(kPayloadBlock, Lifetime::kPersistent, parent, kPayloadBlock);
-      } else {
-        successor.descriptor.header.payload_size_bytes = 0;
-      }
+      const EditedPatch child{successor, outcome.spawn(successor.id)};
+      for (const auto& data : stage.program.patch_data) data->split_parent(parent, child);
       if (stage.is_setup_step()) {
-        run_initializer(successor, child);
-      } else {
-        for (const Field field : stage.program.persistent_fields) prolong_field(stage, parent, field, location, child);
-        shared_faces_.copy_to_child(stage, parent, successor, child);
+        for (const auto& data : stage.program.patch_data) data->initialize_patch(child);
       }
-      complete_successor(successor, child);
+      complete_successor(successor, child.blocks);
     }
     outcome.retire();
     return kNoOperation;
   }
-
- private:
-  void prolong_field(const PatchStage& stage, const PatchEditor& parent, Field field, const PatchLocation& location,
-                     PatchEditor& child) const {
-    const FieldSpec& spec = stage.program.fields[field.index];
-    const BlockId block = get_current_block(field);
-    const CoarsePatch coarse =
-        source_.view_source(stage, field, parent.read_block(source_.get_source_block(stage.program, field)));
-    const Box box = get_child_box(spec, location, false);
-    const auto values = view_as<double>(child.resize_block(block, spec.get_size_bytes(), Lifetime::kPersistent));
-    prolong_values(spec, coarse, make_view(values.data(), box), box);
-  }
-
-  const RefinementSourceOperation& source_;
-  const ShareFacesOperation& shared_faces_;
 };
 
 /// Siblings that coarsen send their data to the first of them, which spawns the parent.
@@ -184,19 +167,16 @@ class CoarsenOperation final : public ApplyPlanOperation {
   }
 
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
-    const Program& program = stage.program;
     const std::vector<PatchLocation> siblings = list_siblings(stage);
-    const bool is_merge_target = is_first_child(stage, stage.get_location());
+    const bool is_merge_target = siblings.front() == stage.get_location();
     builder.add_task(is_merge_target ? assemble_task_ : send_task_, 0, TaskKind::kCommunication)
         .writes(get_plan_block());
-    for (const Field field : program.persistent_fields) builder.reads(get_current_block(field));
+    for (const auto& data : stage.program.patch_data) {
+      for (const BlockId block : data->list_blocks()) builder.reads(block);
+    }
     if (!is_merge_target) {
       builder.sends_to_merge_target(get_id(stage, siblings.front()), get_tag());
       return;
-    }
-    for (std::size_t slot = 0; const Field field : program.persistent_fields) {
-      const BlockId block = program.get_output_block(slot++);
-      builder.writes(block).allocate_scratch(block, program.fields[field.index].get_size_bytes());
     }
     for (const PatchLocation& sibling : std::span(siblings).subspan(1))
       builder.receives(get_id(stage, sibling), get_tag());
@@ -204,18 +184,7 @@ class CoarsenOperation final : public ApplyPlanOperation {
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
     if (!has_tasks(stage)) return index + 1;
-    if (is_first_child(stage, stage.get_location())) {
-      PatchEditor& child = outcome.get_patch();
-      PatchStage successor = create_successor(stage, stage.program.topology.get_parent(stage.get_location()),
-                                              view_as<PatchLocation>(child.read_block(get_plan_block())));
-      PatchEditor& parent = outcome.spawn(successor.id);
-      parent.move_block(kPayloadBlock, Lifetime::kPersistent, child, kPayloadBlock);
-      for (std::size_t slot = 0; const Field field : stage.program.persistent_fields) {
-        parent.move_block(get_current_block(field), Lifetime::kPersistent, child,
-                          stage.program.get_output_block(slot++));
-      }
-      complete_successor(successor, parent);
-    }
+    if (stage.program.topology.is_first_child(stage.get_location())) spawn_parent(stage, outcome);
     outcome.retire();
     return kNoOperation;
   }
@@ -229,40 +198,40 @@ class CoarsenOperation final : public ApplyPlanOperation {
   }
   [[nodiscard]] MessageTag get_tag() const { return MessageChannel(index, 0).get_tag(); }
 
-  /// Returns the patch's restricted persistent fields, followed by its new neighborhood.
+  /// Returns the patch's new neighborhood and then each kind of its data, as sections.
   [[nodiscard]] std::vector<std::byte> encode_child_data(const PatchStage& stage, const TaskContext& task) const {
     std::vector<std::byte> bytes;
-    for (const Field field : stage.program.persistent_fields) {
-      const FieldSpec& spec = stage.program.fields[field.index];
-      const Box box = get_child_box(spec, {}, true);
-      const std::size_t offset = bytes.size();
-      bytes.resize(offset + spec.count_values(box) * sizeof(double));
-      restrict_weighted_values(spec, stage.get_geometry(), view_field(spec, task.read_block(get_current_block(field))),
-                               make_view(view_as<double>(std::span(bytes).subspan(offset)).data(), box), box, true);
-    }
     const std::vector<PatchLocation> neighborhood = list_new_neighborhood(stage, task);
-    std::ranges::copy(as_bytes(std::span(neighborhood)), std::back_inserter(bytes));
+    append_section(bytes, as_bytes(std::span(neighborhood)));
+    for (const auto& data : stage.program.patch_data) append_section(bytes, data->pack_child(stage, task));
     return bytes;
   }
 
-  /// Leaves the parent's fields in the output blocks, and its neighborhood in place of the plan.
+  /// Leaves the data of all siblings in place of the plan.
   void assemble_parent(const PatchStage& stage, TaskContext& task) const {
-    const Program& program = stage.program;
-    const std::vector<std::byte> own_data = encode_child_data(stage, task);
-    std::vector<std::byte> neighborhood;
-    for (const PatchLocation& child : list_siblings(stage)) {
-      const PatchId id = get_id(stage, child);
-      ConstBytes data = id == stage.id ? ConstBytes(own_data) : task.receive(id, get_tag());
-      for (std::size_t slot = 0; const Field field : program.persistent_fields) {
-        const FieldSpec& spec = program.fields[field.index];
-        const OutputView output = view_field(spec, task.write_block(program.get_output_block(slot++)));
-        const Box box = get_child_box(spec, child, true);
-        copy_values(spec, make_view(view_as<double>(data).data(), box), output, box);
-        data = data.subspan(spec.count_values(box) * sizeof(double));
-      }
-      std::ranges::copy(data, std::back_inserter(neighborhood));
+    std::vector<std::byte> bytes = encode_child_data(stage, task);
+    const std::vector<PatchLocation> siblings = list_siblings(stage);
+    for (const PatchLocation& sibling : std::span(siblings).subspan(1)) {
+      const ConstBytes message = task.receive(get_id(stage, sibling), get_tag());
+      bytes.insert(bytes.end(), message.begin(), message.end());
     }
-    std::ranges::copy(neighborhood, task.resize_block(get_plan_block(), neighborhood.size(), Lifetime::kStep).begin());
+    std::ranges::copy(bytes, task.resize_block(get_plan_block(), bytes.size(), Lifetime::kStep).begin());
+  }
+
+  void spawn_parent(const PatchStage& stage, StageOutcome& outcome) const {
+    const Program& program = stage.program;
+    ConstBytes bytes = outcome.get_patch().read_block(get_plan_block());
+    std::vector<PatchLocation> neighborhood;
+    std::vector<std::vector<PackedChild>> children_by_kind(program.patch_data.size());
+    for (const PatchLocation& sibling : list_siblings(stage)) {
+      std::ranges::copy(view_as<PatchLocation>(take_section(bytes)), std::back_inserter(neighborhood));
+      for (std::vector<PackedChild>& children : children_by_kind) children.push_back({sibling, take_section(bytes)});
+    }
+    PatchStage successor = create_successor(stage, program.topology.get_parent(stage.get_location()), neighborhood);
+    const EditedPatch parent{successor, outcome.spawn(successor.id)};
+    for (std::size_t kind = 0; const auto& data : program.patch_data)
+      data->merge_children(children_by_kind[kind++], outcome.get_patch(), parent);
+    complete_successor(successor, parent.blocks);
   }
 
   TaskType send_task_ = 0;
@@ -295,7 +264,8 @@ void add_regrid_operations(Program& program) {
   program.add_operation<PublishPlanOperation>();
   const auto& source = program.add_operation<RefinementSourceOperation>();
   const auto& shared_faces = program.add_operation<ShareFacesOperation>(source);
-  program.add_operation<RefineOperation>(source, shared_faces);
+  add_field_data(program, source, shared_faces);
+  program.add_operation<RefineOperation>();
   program.add_operation<CoarsenOperation>();
   program.add_operation<ContinuePatchOperation>();
 }

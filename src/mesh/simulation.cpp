@@ -152,15 +152,7 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
   configuration["amr.boundaries"] = join_axes(topology, boundaries);
   configuration["amr.lower"] = join_axes(topology, options.lower);
   configuration["amr.upper"] = join_axes(topology, options.upper);
-  for (const Field field : program.persistent_fields) {
-    const FieldSpec& spec = program.fields[field.index];
-    const std::string prefix = fmt::format("amr.field.{}.", field.index);
-    configuration[prefix + "name"] = spec.name;
-    configuration[prefix + "component_count"] = fmt::to_string(spec.component_count);
-    configuration[prefix + "face_axis"] = fmt::to_string(spec.face_axis.value_or(-1));
-    configuration[prefix + "halo_width"] = fmt::to_string(spec.halo_width);
-    configuration[prefix + "corner_ghosts"] = fmt::to_string(spec.corner_ghosts);
-  }
+  for (const auto& data : program.patch_data) data->describe_blocks(configuration);
   for (std::size_t index = 0; index < program.scalars.size(); ++index) {
     configuration[fmt::format("amr.scalar.{}.name", index)] = program.scalars[index].name;
   }

@@ -5,6 +5,10 @@
 
 namespace nudge::mesh {
 
+std::string get_entry(const Configuration& configuration, const std::string& key) {
+  return configuration.contains(key) ? configuration.at(key) : "unset";
+}
+
 StoredIndices find_stored_indices(const Configuration& configuration, const std::string& prefix) {
   StoredIndices indices;
   for (const auto& [key, name] : configuration) {

@@ -59,26 +59,18 @@ class MidpointOperation final : public Operation {
   void begin_prediction(PatchStage& stage, PatchEditor& patch) const {
     if (!has_receivers(stage)) return;
     stage.get_cursor().is_predicting = 1;
-    for (const PredictedBlock& block : predicted_blocks_)
-      copy_block(patch, block.current, block.backup, Lifetime::kStep);
+    for (const BlockBackup& block : predicted_blocks_) copy_block(patch, block.current, block.backup, Lifetime::kStep);
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
     if (std::exchange(stage.get_cursor().is_predicting, 0) == 0) return index + 1;
-    for (const PredictedBlock& block : predicted_blocks_) {
+    for (const BlockBackup& block : predicted_blocks_) {
       copy_block(outcome.get_patch(), block.backup, block.current, block.lifetime);
     }
     return scope.first_correction;
   }
 
  private:
-  /// A block that the prediction changes.
-  struct PredictedBlock {
-    BlockId current;
-    BlockId backup;
-    Lifetime lifetime;
-  };
-
   [[nodiscard]] bool has_receivers(const PatchStage& stage) const {
     return !fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
   }
@@ -86,7 +78,7 @@ class MidpointOperation final : public Operation {
   /// Selects the kernels after the first correction on which fields_ depend, and reserves backups of their outputs.
   void plan_prediction(Program& program) {
     const auto add_block = [&](BlockId block, Lifetime lifetime) {
-      if (std::ranges::count(predicted_blocks_, block, &PredictedBlock::current) > 0) return;
+      if (std::ranges::count(predicted_blocks_, block, &BlockBackup::current) > 0) return;
       const BlockId backup = program.reserve_block(fmt::format("prediction backup {}", predicted_blocks_.size()));
       predicted_blocks_.push_back({block, backup, lifetime});
     };
@@ -130,7 +122,7 @@ class MidpointOperation final : public Operation {
 
   std::vector<Field> fields_;
   std::vector<BlockId> backups_;
-  std::vector<PredictedBlock> predicted_blocks_;
+  std::vector<BlockBackup> predicted_blocks_;
   TaskType task_type_ = 0;
 };
 

@@ -97,6 +97,9 @@ class Topology {
   [[nodiscard]] PatchLocation get_neighbor_location(const PatchLocation& location, const Link& link) const;
   /// The first child is the one at the parent's lower corner.
   [[nodiscard]] std::vector<PatchLocation> list_children(const PatchLocation& parent) const;
+  [[nodiscard]] bool is_first_child(const PatchLocation& location) const {
+    return list_children(get_parent(location)).front() == location;
+  }
   /// The patches around a root in the unrefined mesh, at unwrapped positions.
   [[nodiscard]] std::vector<PatchLocation> list_root_neighborhood(const PatchLocation& root) const;
   /// The patches that replace a patch and its neighbors in a regrid, at unwrapped positions.
