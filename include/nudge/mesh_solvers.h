@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -18,6 +19,8 @@
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
+
+class HartleyTransform;
 
 // NOLINTBEGIN(google-explicit-constructor): a number or a Field is written where one of these is expected.
 
@@ -72,6 +75,9 @@ struct EllipticProblem {
   /// For the volume_weight w of the solution, or else of the source, a or b. kApply solves w a u - div(w b grad u) = w
   /// f.
   Weighting weighting = Weighting::kCheck;
+  /// For a plane that is solved by Fourier modes: the derivatives along its periodic axis are exact for each mode, and
+  /// not differences. The step fails if the plane needs multigrid.
+  bool is_spectral = false;
 };
 
 /// lower u(i - 1) + diagonal u(i) + upper u(i + 1) = source, on every line of cells along `axis`. The equations
@@ -107,5 +113,20 @@ struct AxisSum {
 /// along shift.axis, over which the patch must be one period. The interpolation is that of a Connection. It keeps
 /// the is_admissible of `source`, and that of `result` if that has one component or the same components as `source`.
 void shift_along_axis(Region& region, FieldComponent source, FieldComponent result, const TwistShift& shift);
+
+/// Multiplies each Fourier mode along a periodic axis by a factor, as a filter or a spectral second derivative does.
+class FourierMultiplier {
+ public:
+  /// factors[k] applies to the waves with k periods. A patch must be one period of 2 (factors.size() - 1) cells.
+  FourierMultiplier(int axis, std::vector<double> factors);
+
+  /// For a kernel without interior tasks, which reads `source` and writes `result`.
+  void multiply_modes(Region& region, FieldComponent source, FieldComponent result) const;
+
+ private:
+  int axis_;
+  std::vector<double> factors_;
+  std::shared_ptr<const HartleyTransform> transform_;
+};
 
 }  // namespace nudge::mesh

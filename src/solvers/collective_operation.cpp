@@ -62,6 +62,13 @@ double call_wall_function(const FieldSpec& spec, WallGhost ghost, double mirror_
   return spec.wall(ghost);
 }
 
+/// True for the library's wall functions, which are linear and the same everywhere.
+bool has_reflecting_wall(const FieldSpec& spec) {
+  const auto* function = spec.wall.target<double (*)(const WallGhost&)>();
+  return function != nullptr &&
+         (*function == reflect_even || *function == reflect_odd || *function == detail::reflect_by_default);
+}
+
 /// A wall function may have intermediate values far above its argument and its offset. Their rounding errors also show
 /// near the small probe of get_wall_condition, where the function was found to be affine.
 double estimate_wall_rounding_error(const FieldSpec& spec, const WallGhost& ghost, const WallCondition& condition) {
@@ -161,10 +168,22 @@ void CollectiveOperation::declare_operands(const PatchStage& stage, StageBuilder
   declare_awaits(stage, builder);
 }
 
+double CollectiveOperation::evaluate_factor(const PatchStage& stage, const TaskContext& task,
+                                            const Operand& operand) const {
+  return operand.get_factor(OperandGlobals(stage, *this, &task));
+}
+
+std::span<const double> CollectiveOperation::read_component(const PatchStage& stage, const TaskContext& task,
+                                                            FieldComponent values) {
+  const FieldSpec& spec = stage.program.fields[values.field.index];
+  const InputView view = view_field(spec, task.read_block(get_current_block(values.field)));
+  return {view.get_address({}, values.component), spec.owned_box.count_indices()};
+}
+
 void CollectiveOperation::load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role,
                                        const Operand& operand, const MutableArray& target, double scale,
                                        bool is_nonnegative) const {
-  const double factor = scale * operand.get_factor(OperandGlobals(stage, *this, &task));
+  const double factor = scale * evaluate_factor(stage, task, operand);
   const double min_value = is_nonnegative ? 0 : -kMaxOperandValue;
   const auto is_valid = [&](double value) { return is_valid_operand(value, min_value); };
   const auto create_error = [&](double value, const Index& cell) {
@@ -233,8 +252,23 @@ WallCondition CollectiveOperation::get_wall_condition(const PatchStage& stage, c
   return {slope, offset};
 }
 
+std::vector<WallCondition> CollectiveOperation::list_wall_conditions(const PatchStage& stage, int axis,
+                                                                     bool is_upper) const {
+  const PatchGeometry geometry = stage.get_geometry();
+  if (has_reflecting_wall(stage.program.fields[result_.field.index])) {
+    return {get_wall_condition(stage, geometry, axis, is_upper, 0, 0)};
+  }
+  std::vector<WallCondition> conditions;
+  const auto [first, second] = get_tangential_axes(axis);
+  Box{{}, {grid_.extents[first], grid_.extents[second], 1}}.for_each_index([&](const Index& cell) {
+    conditions.push_back(get_wall_condition(stage, geometry, axis, is_upper, cell[0], cell[1]));
+  });
+  return conditions;
+}
+
 void CollectiveOperation::check_wall_conditions(const PatchStage& stage, const ConstArray& solution) const {
   const FieldSpec& spec = stage.program.fields[result_.field.index];
+  if (has_reflecting_wall(spec)) return;
   const PatchGeometry geometry = stage.get_geometry();
   grid_.for_each_side([&](int axis, bool is_upper) {
     if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;

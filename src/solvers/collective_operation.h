@@ -36,6 +36,8 @@ class CollectiveOperation : public Operation {
   /// Probes the wall function of the result field beyond cell (p, q) of a side. Throws Error unless it is affine.
   [[nodiscard]] WallCondition get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
                                                  bool is_upper, int p, int q) const;
+  /// The get_wall_condition of each cell of a side, or one for all if the wall function is a reflection.
+  [[nodiscard]] std::vector<WallCondition> list_wall_conditions(const PatchStage& stage, int axis, bool is_upper) const;
   /// Throws Error unless the wall function maps the cells of `solution` as get_wall_condition predicts. No set of
   /// probes shows that a function is affine, but a solution that passes is one of the problem with that function.
   void check_wall_conditions(const PatchStage& stage, const ConstArray& solution) const;
@@ -88,6 +90,11 @@ class CollectiveOperation : public Operation {
   }
   [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0) const;
 
+  /// As load_operand, for the factor alone, which is not checked.
+  [[nodiscard]] double evaluate_factor(const PatchStage& stage, const TaskContext& task, const Operand& operand) const;
+  /// The values of one component of a field that the task reads.
+  [[nodiscard]] static std::span<const double> read_component(const PatchStage& stage, const TaskContext& task,
+                                                              FieldComponent values);
   void declare_operands(const PatchStage& stage, StageBuilder& builder) const;
   [[nodiscard]] BlockId get_result_block() const { return get_current_block(result_.field); }
   /// The result's values, to be updated in place. A field that no kernel has written starts as zero.

@@ -4,8 +4,9 @@
 
 #include <cmath>
 
-#include "solvers/collective_operation.h"
-#include "solvers/operation_weight.h"
+#include "mesh/patch_stage.h"
+#include "solvers/grid.h"
+#include "solvers/packed_arrays.h"
 
 namespace nudge::mesh {
 
@@ -22,8 +23,8 @@ inline constexpr double kNegligibleConductance = std::numeric_limits<double>::mi
 /// A view of the coefficients at one multigrid level. A face on a side of the patch holds the conductance from the
 /// cell's center to that face, until it is connected to a neighbor. Beyond a wall, u_neighbor is 0.
 struct Conductances {
-  /// Takes count_values elements from the front of `storage`.
-  Conductances(const PatchGrid& level_grid, bool is_coarse, std::span<double>& storage);
+  /// Views the first count_values elements of `storage`.
+  Conductances(const PatchGrid& level_grid, bool is_coarse, std::span<double> storage);
   [[nodiscard]] static std::size_t count_values(const PatchGrid& grid, bool is_coarse);
 
   PatchGrid grid;
@@ -33,6 +34,37 @@ struct Conductances {
   std::array<MutableArray, 3> child_resistances;
 };
 
+/// Conductances of level 0 that own their uninitialized values.
+struct ScratchConductances : Conductances {
+  explicit ScratchConductances(const PatchGrid& level_grid)
+      : ScratchConductances(level_grid, ScratchArray({static_cast<int>(count_values(level_grid, false)), 1, 1})) {}
+
+  ScratchArray storage;
+
+ private:
+  ScratchConductances(const PatchGrid& level_grid, ScratchArray array)
+      : Conductances(level_grid, false, array.get_values()), storage(std::move(array)) {}
+};
+
+/// Sets each face to combine(face, lower cell's value, upper cell's value), or on the patch's sides to
+/// combine_side(face, cell's value).
+template <typename Combine, typename CombineSide>
+void combine_cells_at_faces(const ConstArray& cells, int axis, const MutableArray& faces, Combine combine,
+                            CombineSide combine_side) {
+  const Index inner_extents = shift_index(cells.extents, axis, -1);
+  for_each_row(inner_extents, [&](const Index& row) {
+    const double* lower = &cells[row];
+    const double* upper = lower + cells.strides[axis];
+    double* output = &faces[shift_index(row, axis, 1)];
+    for (int i = 0; i < inner_extents[0]; ++i) output[i] = combine(output[i], lower[i], upper[i]);
+  });
+  for (const bool is_upper : {false, true}) {
+    const auto input = cells.get_layer(axis, is_upper);
+    const auto output = faces.get_layer(axis, is_upper);
+    output.for_each_element([&](int p, int q, int) { output(p, q) = combine_side(output(p, q), input(p, q)); });
+  }
+}
+
 /// Sets each element of `coarse` to the sum of its children in `fine`.
 void sum_children(const ConstArray& fine, const MutableArray& coarse);
 /// Combines conductances in parallel across an axis, and then in series along it.
@@ -40,36 +72,5 @@ void coarsen_conductances(const Conductances& fine, const Conductances& coarse);
 
 /// Each cell's mass plus the conductances of its walls: the operator applied to 1.
 [[nodiscard]] std::vector<double> compute_row_sums(const PatchStage& stage, const Conductances& level);
-
-/// For a task with declare_contributions.
-void contribute_cycle_count(const PatchStage& stage, TaskContext& task, std::uint32_t cycle_count);
-
-/// An operation that solves an EllipticProblem.
-class EllipticOperation : public CollectiveOperation {
- public:
-  EllipticOperation(Program& program, std::string operation_name, const EllipticProblem& problem);
-
- protected:
-  [[nodiscard]] const EllipticProblem& get_problem() const { return problem_; }
-  /// The volume_weight of each cell, or nothing unless it is applied.
-  [[nodiscard]] std::vector<double> evaluate_applied_weights(const PatchStage& stage) const {
-    return weight_.is_applied() ? weight_.evaluate_cells(stage) : std::vector<double>();
-  }
-  /// Evaluates the operands, without the wall conditions.
-  void discretize_problem(const PatchStage& stage, const TaskContext& task, const Conductances& conductances,
-                          const MutableArray& sources) const;
-  /// Sets the conductances of the walls, and adds their inhomogeneous terms to `sources`.
-  void apply_wall_conditions(const PatchStage& stage, const Conductances& conductances,
-                             const MutableArray& sources) const;
-
- private:
-  [[nodiscard]] const Operand& get_b(int axis) const;
-  [[nodiscard]] bool is_b_on_cells(const Program& program, int axis) const;
-  /// Throws Error unless the volume_weight has no effect on the patch, or is found in `masses` and b.
-  void check_volume_weight(const PatchStage& stage, const TaskContext& task, const ConstArray& masses) const;
-
-  EllipticProblem problem_;
-  OperationWeight weight_;
-};
 
 }  // namespace nudge::mesh

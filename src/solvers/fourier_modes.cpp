@@ -1,51 +1,14 @@
-// The transform is not a library's, because those choose their arithmetic by the processor, which changes the bits.
 #include "solvers/fourier_modes.h"
 
 #include <bit>
 #include <cmath>
 #include <numbers>
 
-#include "mesh/vector_loops.h"
+#include "solvers/krylov.h"
+#include "solvers/tree_discovery.h"
 
 namespace nudge::mesh {
 namespace {
-
-/// Transforms `count` rows of `width` values, which are `stride` apart in `input` and adjacent in `output`, and
-/// multiplies by `scale`. It halves an even `count`, and sums an odd one directly.
-NUDGE_VECTOR_LOOPS void transform_rows(std::span<const std::array<double, 2>> twiddles, double scale, std::size_t count,
-                                       std::size_t width, std::size_t stride, const double* __restrict input,
-                                       double* __restrict output) {
-  const std::size_t twiddle_stride = twiddles.size() / count;
-  if (count % 2 == 1) {
-    for (std::size_t mode = 0; mode < count; ++mode, output += width) {
-      for (std::size_t i = 0; i < width; ++i) output[i] = scale * input[i];
-      for (std::size_t row = 1; row < count; ++row) {
-        const auto [cosine, sine] = twiddles[mode * row % count * twiddle_stride];
-        for (std::size_t i = 0; i < width; ++i) output[i] += scale * (cosine + sine) * input[row * stride + i];
-      }
-    }
-    return;
-  }
-  const std::size_t half = count / 2;
-  double* odd = output + half * width;
-  transform_rows(twiddles, scale, half, width, 2 * stride, input, output);
-  transform_rows(twiddles, scale, half, width, 2 * stride, input + stride, odd);
-  for (std::size_t mode = 1; 2 * mode < half; ++mode) {
-    const auto [cosine, sine] = twiddles[mode * twiddle_stride];
-    double* __restrict first = odd + mode * width;
-    double* __restrict second = odd + (half - mode) * width;
-    for (std::size_t i = 0; i < width; ++i) {
-      const double rotated = cosine * first[i] + sine * second[i];
-      second[i] = sine * first[i] - cosine * second[i];
-      first[i] = rotated;
-    }
-  }
-  for (std::size_t i = 0; i < half * width; ++i) {
-    const double sum = output[i] + odd[i];
-    odd[i] = output[i] - odd[i];
-    output[i] = sum;
-  }
-}
 
 /// True if the layers of `array` from `first` to `last` along `axis` are equal.
 bool has_equal_layers(const ConstArray& array, int axis, int first, int last) {
@@ -61,37 +24,41 @@ bool has_equal_layers(const ConstArray& array, int axis, int first, int last) {
 
 }  // namespace
 
-std::optional<FourierModes> FourierModes::create_for_grid(const Program& program, const PatchGrid& grid) {
+std::optional<FourierModes> FourierModes::create_for_grid(const Program& program, const PatchGrid& grid,
+                                                          bool is_spectral) {
   const MeshOptions& mesh = program.topology.get_options();
   for (int axis = 2; grid.axes.count() == 2 && axis >= 0; --axis) {
     if (grid.axes[axis] && mesh.boundaries[axis] == Boundary::kPeriodic && mesh.root_patches[axis] == 1 &&
         !(can_have_levels(program) && mesh.refined_axes[axis]) &&
         std::ranges::count(mesh.connections, axis, &Connection::axis) == 0) {
-      return FourierModes(axis, std::countr_zero(AxisSet(grid.axes).reset(axis).to_ulong()), grid.extents[axis]);
+      const int line_axis = std::countr_zero(AxisSet(grid.axes).reset(axis).to_ulong());
+      return FourierModes({grid.extents, line_axis, axis}, is_spectral);
     }
   }
   return std::nullopt;
 }
 
-FourierModes::FourierModes(int periodic_axis, int line_axis, int cell_count)
-    : periodic_axis_(periodic_axis), line_axis_(line_axis) {
+FourierModes::FourierModes(const LineLayout& layout, bool is_spectral)
+    : layout_(layout), transform_(layout.extents[layout.inner_axis]) {
+  const int cell_count = layout.extents[layout.inner_axis];
   for (int mode = 0; mode < cell_count; ++mode) {
-    const double angle = 2 * std::numbers::pi * (2 * mode > cell_count ? mode - cell_count : mode) / cell_count;
-    twiddles_.push_back({std::cos(angle), std::sin(angle)});
-    eigenvalues_.push_back(4 * std::sin(angle / 2) * std::sin(angle / 2));
+    const double angle = 2 * std::numbers::pi * std::min(mode, cell_count - mode) / cell_count;
+    const double wave_number = is_spectral ? angle : 2 * std::sin(angle / 2);
+    eigenvalues_.push_back(wave_number * wave_number);
   }
 }
 
 bool FourierModes::are_independent(const Conductances& conductances) const {
-  const int last = conductances.grid.extents[periodic_axis_] - 1;
-  const MutableArray& faces = conductances.faces[periodic_axis_];
-  bool is_uniform = has_equal_layers(conductances.masses, periodic_axis_, 0, last) &&
-                    has_equal_layers(conductances.faces[line_axis_], periodic_axis_, 0, last) &&
-                    has_equal_layers(faces, periodic_axis_, 1, last);
+  const int periodic_axis = layout_.inner_axis;
+  const int last = conductances.grid.extents[periodic_axis] - 1;
+  const MutableArray& faces = conductances.faces[periodic_axis];
+  bool is_uniform = has_equal_layers(conductances.masses, periodic_axis, 0, last) &&
+                    has_equal_layers(conductances.faces[layout_.axis], periodic_axis, 0, last) &&
+                    has_equal_layers(faces, periodic_axis, 1, last);
   // A side has the conductance of half a cell, which is twice that of an inner face but for rounding.
-  const auto inner = faces.get_layer(periodic_axis_, false, 1);
+  const auto inner = faces.get_layer(periodic_axis, false, 1);
   for (const bool is_upper : {false, true}) {
-    const auto side = faces.get_layer(periodic_axis_, is_upper);
+    const auto side = faces.get_layer(periodic_axis, is_upper);
     side.for_each_element([&](int p, int q, int) {
       is_uniform &= std::abs(side(p, q) - 2 * inner(p, q)) <= 4 * std::numeric_limits<double>::epsilon() * side(p, q);
     });
@@ -99,27 +66,13 @@ bool FourierModes::are_independent(const Conductances& conductances) const {
   return is_uniform;
 }
 
-void FourierModes::load_equations(const PatchStage& stage, const Conductances& conductances, const ConstArray& sources,
-                                  const LineEquations& equations) const {
-  equations.load_conductances(stage, conductances);
-  transform_values(sources, equations.sources);
-  ConstArray inner_faces = conductances.faces[periodic_axis_];
-  inner_faces.origin += std::exchange(inner_faces.strides[periodic_axis_], 0);
-  ConstArray eigenvalues{eigenvalues_.data()};
-  eigenvalues.strides[periodic_axis_] = 1;
-  Box{{}, sources.extents}.for_each_index([=](const Index& cell) {
-    const double mode_term = eigenvalues[cell] * inner_faces[cell];
-    equations.diagonals[cell] += mode_term;
-    equations.row_sums[cell] += mode_term;
+void FourierModes::load_lines(const PatchStage& stage, const Conductances& conductances, ConductingLines& lines) const {
+  lines.load_conductances(stage, conductances);
+  const int periodic_axis = layout_.inner_axis;
+  get_layer({{}, layout_.extents}, periodic_axis, 0).for_each_index([&](const Index& cell) {
+    add_multiple(conductances.faces[periodic_axis][shift_index(cell, periodic_axis, 1)], eigenvalues_,
+                 &lines.get_row_sums()[cell]);
   });
-}
-
-void FourierModes::transform_values(const ConstArray& input, const MutableArray& output) const {
-  const std::size_t count = twiddles_.size();
-  const std::size_t width = input.strides[periodic_axis_];
-  for (std::size_t offset = 0; offset < count_elements(input.extents); offset += count * width) {
-    transform_rows(twiddles_, 1 / std::sqrt(count), count, width, width, input.origin + offset, output.origin + offset);
-  }
 }
 
 }  // namespace nudge::mesh

@@ -4,6 +4,7 @@
 
 #include "solvers/conductances.h"
 #include "solvers/interfaces.h"
+#include "solvers/root_partition.h"
 
 namespace nudge::mesh {
 

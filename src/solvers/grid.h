@@ -4,6 +4,8 @@
 #include <array>
 #include <bitset>
 #include <cstddef>
+#include <memory>
+#include <span>
 
 #include "nudge/mesh_types.h"
 
@@ -69,6 +71,23 @@ template <typename Value>
 [[nodiscard]] GridArray<Value> view_dense(Value* values, const Index& extents) {
   return {values, extents, {1, extents[0], std::ptrdiff_t{extents[0]} * extents[1]}};
 }
+
+/// Copies the elements within the extents of `output`. The arrays may have any strides, and must not overlap.
+void copy_values(const ConstArray& input, const MutableArray& output);
+
+/// A dense array whose values are uninitialized.
+class ScratchArray {
+ public:
+  explicit ScratchArray(const Index& extents)
+      : extents_(extents), values_(std::make_unique_for_overwrite<double[]>(count_elements(extents))) {}
+
+  [[nodiscard]] std::span<double> get_values() const { return {values_.get(), count_elements(extents_)}; }
+  [[nodiscard]] MutableArray get_array() const { return view_dense(values_.get(), extents_); }
+
+ private:
+  Index extents_;
+  std::unique_ptr<double[]> values_;
+};
 
 struct PatchGrid {
   [[nodiscard]] std::size_t count_cells() const { return count_elements(extents); }

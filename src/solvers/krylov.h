@@ -30,6 +30,8 @@ enum TestProduct : std::uint8_t {
 
 /// What follows an update.
 enum class KrylovAction : std::uint32_t {  // NOLINT(performance-enum-size): KrylovStep must have no padding.
+  /// Solves by Fourier modes if the plane has them, and is otherwise kSurvey.
+  kStart,
   /// After a cycle it means that the iteration has stalled, and starts again with all cells gathered.
   kSurvey,
   kTestGuess,

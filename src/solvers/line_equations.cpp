@@ -45,27 +45,6 @@ LineEquations LineEquations::select_box(const Box& box) const {
   return part;
 }
 
-void LineEquations::load_conductances(const PatchStage& stage, const Conductances& conductances) const {
-  const MutableArray& faces = conductances.faces[axis];
-  for_each_row(sources.extents, [&](const Index& row) {
-    const double* lower_faces = &faces[row];
-    const double* upper_faces = lower_faces + faces.strides[axis];
-    const double* masses = &conductances.masses[row];
-    double* center = &diagonals[row];
-    const int size = sources.extents[0];
-    std::transform(lower_faces, lower_faces + size, &off_diagonals[0][row], std::negate{});
-    std::transform(upper_faces, upper_faces + size, &off_diagonals[1][row], std::negate{});
-    for (int i = 0; i < size; ++i) center[i] = masses[i] + lower_faces[i] + upper_faces[i];
-    std::copy_n(masses, size, &row_sums[row]);
-  });
-  for (const bool is_upper : {false, true}) {
-    if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) continue;
-    const auto outward = off_diagonals[is_upper ? 1 : 0].get_layer(axis, is_upper);
-    const auto sums = row_sums.get_layer(axis, is_upper);
-    outward.for_each_element([&](int p, int q, int) { sums(p, q) -= std::exchange(outward(p, q), 0); });
-  }
-}
-
 /// Afterwards an inner cell's value is its source, minus its off_diagonals times the values at the ends of its line.
 /// Its diagonal is replaced by the result of propagate_magnitude, which is eliminated like the source.
 void LineEquations::eliminate_inner_cells(std::string_view name) const {
@@ -86,7 +65,7 @@ void LineEquations::eliminate_inner_cells(std::string_view name) const {
       }
       const double pivot =
           select_pivot(center[cell] - factor * upper[cell - stride], sums[cell] - lower[cell] - upper[cell]);
-      if (!(std::abs(pivot) > min_relative_pivot * magnitude)) throw_pivot_error(name, pivot, magnitude);
+      if (!(std::abs(pivot) > kMinRelativePivot * magnitude)) throw_pivot_error(name, pivot, magnitude);
       const double inverse = 1 / pivot;
       lower[cell] *= inverse;
       sums[cell] *= inverse;

@@ -1,7 +1,7 @@
 // One patch's part of a direct solve along an axis.
 #pragma once
 
-#include "solvers/conductances.h"
+#include "mesh/patch_stage.h"
 #include "solvers/line_records.h"
 #include "solvers/line_system.h"
 
@@ -12,17 +12,12 @@ namespace nudge::mesh {
 struct LineEquations {
   /// Views the first count_values elements of `storage`.
   LineEquations(std::span<double> storage, const Index& extents, int line_axis);
-  /// Views `block`, which gets the size for `extents`.
-  LineEquations(TaskContext& task, BlockId block, const Index& extents, int line_axis)
-      : LineEquations(resize_values(task, block, count_values(extents, line_axis)), extents, line_axis) {}
   [[nodiscard]] static std::size_t count_values(const Index& extents, int line_axis);
 
   /// The lines in `box`, which spans the patch along the axis.
   [[nodiscard]] LineEquations select_box(const Box& box) const;
   [[nodiscard]] PatchGrid get_grid() const { return {sources.extents, 1U << axis}; }
 
-  /// Sets the coefficients from the masses and the conductances along the axis, which include the wall conditions.
-  void load_conductances(const PatchStage& stage, const Conductances& conductances) const;
   /// Eliminates the inner cells of the lines, and appends the patch's record for solve_line_system. Throws Error that
   /// names the operation `name` if a pivot vanishes.
   void reduce_to_ends(std::string_view name, const PatchStage& stage, ArrayPacker& record) const;
@@ -30,8 +25,6 @@ struct LineEquations {
   void substitute_ends(std::span<const double> ends, const MutableArray& solution) const;
 
   int axis;
-  /// A pivot below this part of its terms is an error. 0 suits row sums that were not computed from the diagonals.
-  double min_relative_pivot = kMinRelativePivot;
   std::array<MutableArray, 2> off_diagonals;  ///< Lower and upper.
   MutableArray diagonals;
   MutableArray sources;

@@ -1,10 +1,10 @@
 // What a patch and the root of a line solve send each other.
 //
-// A record has the patch's links, its level, and the LineEnds of its lower and then its upper side. That of a
-// tridiagonal solve then has its RotatedLines, and the volume_weight of the face beyond each LineEnd, if there is one.
-// A reply has the value of each LineEnd's cell. If the root has rotated any line, it has kRotatedReplyPartCount such
-// parts: the values of those cells and of the ghost cells beyond them, and then the condition probe of both, which is 0
-// in lines that were eliminated.
+// The record of an elliptic solve is its ConductingEnds. That of a tridiagonal solve has the patch's links, its level,
+// the LineEnds of its lower and then its upper side, its RotatedLines, and the volume_weight of the face beyond each
+// LineEnd, if there is one. A reply has the value of each LineEnd's cell. If the root has rotated any line, it has
+// kRotatedReplyPartCount such parts: the values of those cells and of the ghost cells beyond them, and then the
+// condition probe of both, which is 0 in lines that were eliminated.
 #pragma once
 
 #include <array>

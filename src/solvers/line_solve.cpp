@@ -1,7 +1,6 @@
 #include "solvers/line_solve.h"
 
 #include "solvers/line_batch.h"
-#include "solvers/line_rotation.h"
 
 namespace nudge::mesh {
 
@@ -55,17 +54,9 @@ std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchSta
 }
 
 template <typename Base, OuterCoupling Coupling>
-LineEquations LineSolve<Base, Coupling>::open_equations(TaskContext& task, std::size_t member_index) const {
-  LineEquations equations(write_values(task, equations_block_).subspan(member_index * count_equation_values()),
-                          this->get_grid().extents, get_axis());
-  equations.min_relative_pivot = kMinPivot;
-  return equations;
-}
-
-template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskContext& task) const {
-  resize_values(task, equations_block_, this->get_batch_size() * count_equation_values());
-  load_equations(stage, task, open_equations(task, this->get_member_index()));
+  resize_values(task, equations_block_, this->get_batch_size() * count_storage_values());
+  load_equations(stage, task, open_storage(task, this->get_member_index()));
   contribute_cycle_count(stage, task, 0);
   if (!this->ends_batch()) return this->defer_result(stage, task);
   ArrayPacker factors;
@@ -73,13 +64,8 @@ void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskCon
   for (int index = 0; index < this->count_trees(stage); ++index) {
     ArrayPacker record;
     for (std::size_t member = 0; member < this->get_batch_size(); ++member) {
-      const LineEquations slice = open_equations(task, member).select_box(get_slice(stage, index));
-      const std::vector<RotatedLine> lines = kCanRotate ? rotate_lines(slice, factors) : std::vector<RotatedLine>();
-      has_factors |= !lines.empty();
-      slice.reduce_to_ends(get_member_solve(member).name, stage, record);
-      if (!kCanRotate) continue;
-      record.append_array(lines);
-      record.append_array(get_member_solve(member).evaluate_side_weights(stage, get_slice(stage, index)));
+      has_factors |= get_member_solve(member).reduce_slice(stage, open_storage(task, member), get_slice(stage, index),
+                                                           record, factors);
     }
     this->get_tree(stage, index, index).send_record(task, record);
   }
@@ -108,37 +94,24 @@ template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskContext& task) const {
   const std::size_t batch_size = this->get_batch_size();
   ArrayUnpacker factors(
-      std::as_bytes(write_values(task, equations_block_).subspan(batch_size * count_equation_values())));
+      std::as_bytes(write_values(task, equations_block_).subspan(batch_size * count_storage_values())));
   for (int index = 0; index < this->count_trees(stage); ++index) {
     const Box box = get_slice(stage, index);
     ArrayUnpacker replies = this->get_tree(stage, index, index).receive_reply(task);
     for (std::size_t member = 0; member < batch_size; ++member) {
       const LineSolve& solve = get_member_solve(member);
-      const LineEquations slice = open_equations(task, member).select_box(box);
-      const MutableArray solution = solve.open_result(stage, task).select_box(box);
-      const std::span<const double> reply = replies.read_array();
-      slice.substitute_ends(reply.first(2 * slice.get_grid().count_layer_cells(get_axis())), solution);
-      if (!factors.is_at_end()) substitute_rotated_lines(solve.name, get_axis(), factors, reply, solution);
+      solve.substitute_slice(open_storage(task, member), box, replies.read_array(), factors,
+                             solve.open_result(stage, task));
     }
   }
   for (std::size_t member = 0; member < batch_size; ++member) {
     const LineSolve& solve = get_member_solve(member);
+    solve.complete_solution(open_storage(task, member), solve.open_result(stage, task));
     solve.check_wall_conditions(stage, solve.open_result(stage, task));
   }
 }
 
 template class LineSolve<CollectiveOperation, OuterCoupling::kToGhost>;
 template class LineSolve<EllipticOperation, OuterCoupling::kToFace>;
-
-void EllipticLineSolve::load_equations(const PatchStage& stage, const TaskContext& task,
-                                       const LineEquations& equations) const {
-  const PatchGrid& grid = get_grid();
-  std::vector<double> storage(Conductances::count_values(grid, false));
-  std::span<double> unused_storage = storage;
-  const Conductances conductances(grid, false, unused_storage);
-  discretize_problem(stage, task, conductances, equations.sources);
-  apply_wall_conditions(stage, conductances, equations.sources);
-  equations.load_conductances(stage, conductances);
-}
 
 }  // namespace nudge::mesh

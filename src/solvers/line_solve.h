@@ -5,7 +5,8 @@
 
 #include <bit>
 
-#include "solvers/line_equations.h"
+#include "solvers/elliptic_operation.h"
+#include "solvers/line_system.h"
 
 namespace nudge::mesh {
 
@@ -22,44 +23,37 @@ class LineSolve : public Base {
   [[nodiscard]] int get_axis() const { return std::countr_zero(this->get_grid().axes.to_ulong()); }
 
  private:
-  /// The equations of an elliptic solve are always diagonally dominant, and their row sums are exact.
-  static constexpr bool kCanRotate = Coupling == OuterCoupling::kToGhost;
-  static constexpr double kMinPivot = kCanRotate ? kMinRelativePivot : 0;
+  /// The row sums of an elliptic solve are exact.
+  static constexpr double kMinPivot = Coupling == OuterCoupling::kToGhost ? kMinRelativePivot : 0;
 
-  virtual void load_equations(const PatchStage& stage, const TaskContext& task,
-                              const LineEquations& equations) const = 0;
-  /// The volume_weight of the faces on the lower and then the upper side of `slice`, if the root needs it.
-  [[nodiscard]] virtual std::vector<double> evaluate_side_weights(const PatchStage& /*stage*/,
-                                                                  const Box& /*slice*/) const {
-    return {};
-  }
+  // A patch's part of the solve, in order. `storage` has count_storage_values elements, which start as 0.
+  [[nodiscard]] virtual std::size_t count_storage_values() const = 0;
+  virtual void load_equations(const PatchStage& stage, const TaskContext& task, std::span<double> storage) const = 0;
+  /// Appends the record of `slice` for solve_line_system. Returns true if substitute_slice needs `factors`.
+  virtual bool reduce_slice(const PatchStage& stage, std::span<double> storage, const Box& slice, ArrayPacker& record,
+                            ArrayPacker& factors) const = 0;
+  /// `factors` is empty if no slice needs it.
+  virtual void substitute_slice(std::span<double> storage, const Box& slice, std::span<const double> reply,
+                                ArrayUnpacker& factors, const MutableArray& solution) const = 0;
+  virtual void complete_solution(std::span<double> /*storage*/, const MutableArray& /*solution*/) const {}
 
   std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
   [[nodiscard]] const LineSolve& get_member_solve(std::size_t member_index) const {
     return this->template get_member<LineSolve>(member_index);
   }
-  [[nodiscard]] std::size_t count_equation_values() const {
-    return LineEquations::count_values(this->get_grid().extents, get_axis());
+  [[nodiscard]] std::span<double> open_storage(TaskContext& task, std::size_t member_index) const {
+    return write_values(task, equations_block_).subspan(member_index * count_storage_values(), count_storage_values());
   }
-  [[nodiscard]] LineEquations open_equations(TaskContext& task, std::size_t member_index) const;
   void eliminate_cells(const PatchStage& stage, TaskContext& task) const;
   void solve_ends(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 
   LineScheme scheme_;
-  BlockId equations_block_ = 0;  ///< The batch's LineEquations, then any factors of rotate_lines.
+  BlockId equations_block_ = 0;  ///< The storage of each member of the batch, and then any factors.
   TaskType eliminate_task_ = 0;
   TaskType solve_task_ = 0;
   TaskType substitute_task_ = 0;
-};
-
-class EllipticLineSolve final : public LineSolve<EllipticOperation, OuterCoupling::kToFace> {
- public:
-  using LineSolve::LineSolve;
-
- private:
-  void load_equations(const PatchStage& stage, const TaskContext& task, const LineEquations& equations) const override;
 };
 
 }  // namespace nudge::mesh

@@ -3,9 +3,10 @@
 #include <cmath>
 #include <optional>
 
-#include "solvers/conductances.h"
+#include "solvers/conducting_lines.h"
 #include "solvers/gmres.h"
 #include "solvers/line_rotation_system.h"
+#include "solvers/root_partition.h"
 #include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
@@ -31,20 +32,23 @@ constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsil
 class LineSystem {
  public:
   LineSystem(std::string_view name, const Topology& topology, const PatchGrid& grid, OuterCoupling coupling,
-             std::span<GatheredRecord> records, const LineScheme& scheme)
-      : name_(name),
-        grid_(grid),
-        scheme_(scheme),
-        refined_axes_(get_refined_axes(topology)),
-        links_(match_links(records, grid.axes)) {
+             std::span<GatheredRecord> records, std::vector<GatheredLink> links, const LineScheme& scheme)
+      : name_(name), grid_(grid), scheme_(scheme), refined_axes_(get_refined_axes(topology)), links_(std::move(links)) {
     std::vector<double> outer_coefficients;
     std::vector<ReducedCell>& cells = elimination_.cells;
     LineGraph graph;
+    std::vector<LineEnd> converted_ends(2 * count_elements(grid.get_profile_extents()));
     for (GatheredRecord& record : records) {
       ArrayUnpacker arrays(record.bytes);
-      arrays.read_array<Link>();
-      const int level = arrays.read_value<int>();
-      const auto ends = arrays.read_array<LineEnd>();
+      ArrayUnpacker header = arrays;
+      header.read_array<Link>();
+      const int level = header.read_value<int>();
+      if (coupling == OuterCoupling::kToFace) {
+        ConductingEnds(arrays).convert_to_line_ends(converted_ends);
+      } else {
+        arrays = header;
+      }
+      const auto ends = coupling == OuterCoupling::kToFace ? converted_ends : arrays.read_array<LineEnd>();
       const auto start = static_cast<int>(cells.size());
       const int line_count = elimination_.line_count = static_cast<int>(ends.size() / 2);
       elimination_.patch_starts.push_back(start);
@@ -382,7 +386,15 @@ class LineSystem {
 LineSolution solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
                                OuterCoupling coupling, std::span<GatheredRecord> records, const LineScheme& scheme) {
   const ScopedTrapMask trap_mask;
-  return LineSystem(name, topology, grid, coupling, records, scheme).compute_solution();
+  std::vector<GatheredLink> links = match_links(records, grid.axes);
+  const bool has_level_faces = std::ranges::any_of(links, &Link::is_finer, &GatheredLink::link);
+  const bool has_branches = has_level_faces && (get_refined_axes(topology) & ~grid.axes).any();
+  LineSolution solution =
+      coupling == OuterCoupling::kToFace && !has_branches
+          ? LineSolution{solve_line_chains(name, count_elements(grid.get_profile_extents()), links, records)}
+          : LineSystem(name, topology, grid, coupling, records, std::move(links), scheme).compute_solution();
+  solution.has_level_faces = has_level_faces;
+  return solution;
 }
 
 }  // namespace nudge::mesh

@@ -17,7 +17,7 @@ enum class OuterCoupling : std::uint8_t {
 
 struct LineScheme {
   LevelInterpolation interpolation = LevelInterpolation::kLinear;
-  double min_relative_pivot = kMinRelativePivot;  ///< As in LineEquations.
+  double min_relative_pivot = kMinRelativePivot;  ///< A pivot below this part of its terms is an error.
   std::span<const double> slope_factors;          ///< For kShared, by face between levels. Empty if all are 1.
 };
 
@@ -26,6 +26,7 @@ struct LineSolution {
   /// For kShared, if the solution has left the range of its inputs: by face between levels, the part of the slope that
   /// would have kept the interpolated value in that range.
   std::vector<double> slope_ratios;
+  bool has_level_faces = false;
 };
 
 /// Removes the arrays that it reads from `records`. Throws Error that names the operation if a line is singular.

@@ -248,7 +248,7 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   status.gathered_index = gathered_index;
   const bool omits_interpolation = update.step.action == KrylovAction::kOmitInterpolation;
   if (omits_interpolation) status = {.omits_interpolation = 1};
-  status.store_with_action(task, status_block_, omits_interpolation ? KrylovAction::kSurvey : update.step.action);
+  status.store_with_action(task, status_block_, omits_interpolation ? KrylovAction::kStart : update.step.action);
   if (!update.step.starts_cycle()) return;
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
   std::ranges::copy(reply.read_array(), vectors.get_padded_correction(gathered_index).begin());
@@ -256,6 +256,7 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
 }
 
 void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) const {
+  if (get_status(stage).has_result) return contribute_cycle_count(stage, task, 0);
   const MutableArray result = open_result(stage, task);
   const ConstArray solution = view_dense(read_values(task, solution_block_).data(), result.extents);
   {

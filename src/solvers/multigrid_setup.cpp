@@ -3,21 +3,6 @@
 #include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
-namespace {
-
-/// Bounds the rounding error of a direct solve, relative to the largest value.
-constexpr double kDirectSolveError = 1e-12;
-
-/// A pivot vanishes where b = 0 isolates a singular region. Multigrid can solve that, or else reports its residuals.
-template <typename Function>
-void try_direct_solve(const Function& function) {
-  try {
-    function();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-  }
-}
-
-}  // namespace
 
 std::vector<Conductances> MultigridSolve::open_levels(TaskContext& task, std::span<const Index> extents) const {
   std::span<double> storage = resize_values(task, history_block_, Conductances::count_values(get_grid(), false));
@@ -27,7 +12,10 @@ std::vector<Conductances> MultigridSolve::open_levels(TaskContext& task, std::sp
   for (const Index& level : extents.subspan(1))
     value_count += Conductances::count_values({level, get_grid().axes}, true);
   storage = resize_values(task, coarse_conductances_block_, value_count);
-  for (const Index& level : extents.subspan(1)) levels.emplace_back(PatchGrid{level, get_grid().axes}, true, storage);
+  for (const Index& level : extents.subspan(1)) {
+    const PatchGrid grid{level, get_grid().axes};
+    levels.emplace_back(grid, true, take_prefix(storage, Conductances::count_values(grid, true)));
+  }
   return levels;
 }
 
@@ -36,10 +24,12 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   const Conductances conductances = open_levels(task, {&grid.extents, 1}).front();
   const std::span<double> residual = resize_values(task, blocks_.residual, grid.count_cells());
   const MutableArray sources = view_dense(residual.data(), grid.extents);
-  discretize_problem(stage, task, conductances, sources);
+  const std::vector<WallSide> walls = evaluate_walls(stage);
+  const SourceFactors factors = discretize_operator(stage, task, walls, conductances);
+  load_sources(stage, task, factors, sources);
   ScaledSquare source_square = ScaledSquare::sum_squares(residual, stage.get_geometry().get_cell_volume());
-  apply_wall_conditions(stage, conductances, sources);
-  const std::vector<double> volume_weights = evaluate_applied_weights(stage);
+  add_wall_sources(walls, factors, sources);
+  const std::vector<double>& volume_weights = factors.volume_weights;
   const ScopedTrapMask trap_mask;
   // The terms of the walls count for the scale, but not for the norm.
   source_square.add_square({0, find_scale_index(residual)});
@@ -49,49 +39,7 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   record.append_value(find_solution_bounds(row_sums, residual));
   record.append_array(survey_patch(stage, grid, row_sums, residual, volume_weights));
   record.append_array(sample_strengths(conductances));
-  if (modes_ && modes_->are_independent(conductances)) {
-    const LineEquations equations = open_mode_equations(task);
-    modes_->load_equations(stage, conductances, sources, equations);
-    try_direct_solve([&] { equations.reduce_to_ends(name, stage, record); });
-  }
   get_tree(stage, kSurveyRoundTrip).send_record(task, record);
-}
-
-LineEquations MultigridSolve::open_mode_equations(TaskContext& task) const {
-  return {task, equations_block_, get_grid().extents, modes_.value().get_line_axis()};
-}
-
-std::vector<double> MultigridSolve::solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
-                                                    const ProblemProperties& properties,
-                                                    const SolutionBounds& bounds) const {
-  std::vector<double> ends;
-  if (properties.has_plane(PlaneKind::kSingular) ||
-      std::ranges::any_of(records, &ConstBytes::empty, &GatheredRecord::bytes)) {
-    return ends;
-  }
-  const PatchGrid lines{get_grid().extents, 1U << modes_.value().get_line_axis()};
-  std::vector<GatheredRecord> unread_records(records.begin(), records.end());
-  const LineScheme scheme{get_stage_grid(stage).interpolates_traces ? LevelInterpolation::kLinear
-                                                                    : LevelInterpolation::kConstant};
-  try_direct_solve([&] {
-    ends =
-        solve_line_system(name, stage.program.topology, lines, OuterCoupling::kToFace, unread_records, scheme).replies;
-  });
-  if (!properties.has_level_faces || !bounds.has_finite_bound()) return ends;
-  // Amplitudes cannot be limited. If the solution exceeds its bounds, its extremum lies next to a face between levels.
-  const Index extents = lines.get_profile_extents();
-  std::vector<double> values(ends.size());
-  for (std::size_t start = 0; start < ends.size(); start += count_elements(extents)) {
-    modes_.value().transform_values(view_dense(&ends[start], extents), view_dense(&values[start], extents));
-  }
-  double magnitude = 0;
-  double excess = 0;
-  for (const double value : values) {
-    magnitude = std::max(magnitude, std::abs(value));
-    excess = std::max({excess, bounds.get_lower() - value, value - bounds.get_upper()});
-  }
-  if (excess > kDirectSolveError * magnitude) ends.clear();
-  return ends;
 }
 
 /// The reply has the bounds, and then the extents of the levels, the scale index, the kinds of the planes and the means
@@ -118,11 +66,6 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
   }
   ArrayPacker reply;
   reply.append_value(bounds);
-  const std::vector<double> ends = solve_mode_ends(stage, records, properties, bounds);
-  if (!ends.empty()) {
-    reply.append_array(std::span<const Index>());
-    return tree.send_replies(task, records, reply, {&ends, 1});
-  }
   const PatchGrid& grid = get_grid();
   const auto cycle = static_cast<int>(get_status(stage).cycle);
   const std::vector<Index> extents =
@@ -147,25 +90,18 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   ArrayUnpacker reply = get_tree(stage, kSurveyRoundTrip).receive_reply(task);
   const auto bounds = reply.read_value<SolutionBounds>();
   const auto extents = reply.read_array<Index>();
-  const bool is_solved = extents.empty();
   CycleStatus status = get_status(stage);
-  status.scale_index = is_solved ? 0 : reply.read_value<int>();
-  const auto plane_kinds = is_solved ? std::span<const PlaneKind>() : reply.read_array<PlaneKind>();
-  const auto source_means = is_solved ? std::span<const double>() : reply.read_array();
+  status.scale_index = reply.read_value<int>();
+  const auto plane_kinds = reply.read_array<PlaneKind>();
+  const auto source_means = reply.read_array();
   status.is_regular = plane_kinds.empty();
-  status.store_with_action(task, status_block_, is_solved ? KrylovAction::kFinish : KrylovAction::kTestGuess);
+  status.store_with_action(task, status_block_, KrylovAction::kTestGuess);
   ArrayPacker properties;
   properties.append_value(bounds);
   properties.append_array(extents);
   ConstantModes::pack_modes(stage, grid, read_values(task, history_block_), plane_kinds, source_means,
                             status.is_regular ? std::vector<double>() : evaluate_applied_weights(stage), properties);
   store_bytes(task, properties_block_, properties.get_bytes());
-  if (is_solved) {
-    const MutableArray amplitudes = view_dense(write_values(task, blocks_.residual).data(), grid.extents);
-    open_mode_equations(task).substitute_ends(reply.read_array(), amplitudes);
-    return modes_.value().transform_values(
-        amplitudes, view_dense(resize_values(task, solution_block_, grid.count_cells()).data(), grid.extents));
-  }
   const std::span<double> right_side = write_values(task, blocks_.residual);
   read_properties(stage, task).constant_modes.subtract_weights(source_means, right_side);
   scale_values(-status.scale_index, right_side);

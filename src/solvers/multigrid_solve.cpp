@@ -14,7 +14,7 @@ void MultigridSolve::compile(Program& program) {
     *block = reserve_work_block(program);
   }
   interpolation_ = select_interpolation(program, false);
-  modes_ = FourierModes::create_for_grid(program, get_grid());
+  compile_modes(program, interpolation_, equations_block_, status_block_);
   const auto add_task_type = [&](const char* suffix, auto method) {
     return program.add_task_type(name + suffix, [this, method](const PatchStage& stage, TaskContext& task) {
       const ScopedTrapMask trap_mask;
@@ -41,13 +41,25 @@ std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, 
     record_contributions(stage);
     return std::nullopt;
   }
+  if (get_status(stage).has_action(KrylovAction::kStart)) {
+    const bool is_solved = !patch.read_block(status_block_).empty();
+    if (is_solved && accesses.contributed_reductions.empty()) return std::nullopt;
+    CycleStatus status = get_status(stage);
+    status.has_result = is_solved ? 1 : 0;
+    status.action = static_cast<std::uint32_t>(is_solved ? KrylovAction::kFinish : KrylovAction::kSurvey);
+    clear_work_blocks(patch);
+    return std::bit_cast<std::uint32_t>(status);
+  }
   const auto status = view_as<CycleStatus>(patch.read_block(status_block_)).front();
-  if (status.has_action(KrylovAction::kSurvey)) clear_work_blocks(patch);
+  if (status.has_action(KrylovAction::kStart) || status.has_action(KrylovAction::kSurvey)) clear_work_blocks(patch);
   return std::bit_cast<std::uint32_t>(status);
 }
 
-MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) {
-  return std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) const {
+  auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  if (status.has_action(KrylovAction::kStart) && !has_modes())
+    status.action = static_cast<std::uint32_t>(KrylovAction::kSurvey);
+  return status;
 }
 
 void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
@@ -56,6 +68,8 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
         stage,
         builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block()));
   }
+  if (get_status(stage).has_action(KrylovAction::kStart))
+    return declare_mode_tasks(stage, builder, get_stage_grid(stage).interpolates_traces);
   if (get_status(stage).has_action(KrylovAction::kSurvey)) return declare_survey(stage, builder);
   if (get_status(stage).has_action(KrylovAction::kTestGuess)) {
     declare_setup(stage, builder);

@@ -8,14 +8,14 @@
 
 #include "solvers/constant_modes.h"
 #include "solvers/cycle_vectors.h"
-#include "solvers/fourier_modes.h"
+#include "solvers/fourier_solve.h"
 #include "solvers/krylov.h"
 
 namespace nudge::mesh {
 
-class MultigridSolve final : public EllipticOperation {
+class MultigridSolve final : public FourierSolve {
  public:
-  using EllipticOperation::EllipticOperation;
+  using FourierSolve::FourierSolve;
 
   void compile(Program& program) override;
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
@@ -38,7 +38,8 @@ class MultigridSolve final : public EllipticOperation {
       store_bytes(task, block, std::as_bytes(std::span(this, 1)));
     }
 
-    std::uint32_t cycle : 16 = 0;
+    std::uint32_t cycle : 15 = 0;
+    std::uint32_t has_result : 1 = 0;
     std::uint32_t gathered_index : 6 = 0;
     std::uint32_t omits_interpolation : 1 = 0;
     std::uint32_t action : 3 = 0;
@@ -62,7 +63,7 @@ class MultigridSolve final : public EllipticOperation {
   static void store_control(TaskContext& task, BlockId block, const KrylovControl& control,
                             std::span<const double> mean_weights, std::span<const double> stored_images);
 
-  [[nodiscard]] static CycleStatus get_status(const PatchStage& stage);
+  [[nodiscard]] CycleStatus get_status(const PatchStage& stage) const;
   [[nodiscard]] PatchGrid get_stage_grid(const PatchStage& stage) const {
     return {get_grid().extents, get_grid().axes,
             interpolation_ != LevelInterpolation::kConstant && !get_status(stage).omits_interpolation};
@@ -91,11 +92,6 @@ class MultigridSolve final : public EllipticOperation {
   void store_solution(const PatchStage& stage, TaskContext& task) const;
 
   [[nodiscard]] std::vector<Conductances> open_levels(TaskContext& task, std::span<const Index> extents) const;
-  [[nodiscard]] LineEquations open_mode_equations(TaskContext& task) const;
-  /// Returns the ends of the Fourier modes' lines, or nothing if the problem needs multigrid.
-  [[nodiscard]] std::vector<double> solve_mode_ends(const PatchStage& stage, std::span<const GatheredRecord> records,
-                                                    const ProblemProperties& properties,
-                                                    const SolutionBounds& bounds) const;
   [[nodiscard]] PatchProperties read_properties(const PatchStage& stage, const TaskContext& task) const;
   /// During a test, in which the direction is the solution.
   [[nodiscard]] TestedSolution load_tested_solution(const PatchStage& stage, const TaskContext& task,
@@ -104,10 +100,9 @@ class MultigridSolve final : public EllipticOperation {
   void report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors, ArrayPacker& record,
                         std::span<const double> test_products = {}) const;
 
-  std::optional<FourierModes> modes_;
   LevelInterpolation interpolation_ = LevelInterpolation::kLimited;
   CycleBlocks blocks_;
-  BlockId equations_block_ = 0;   ///< The LineEquations of the modes, or the right-hand side of the iteration.
+  BlockId equations_block_ = 0;   ///< The amplitudes of the modes, or the right-hand side of the iteration.
   BlockId solution_block_ = 0;    ///< The result field keeps its values until the end, since an operand may read them.
   BlockId history_block_ = 0;     ///< The stored images and directions. During the setup, level 0's Conductances.
   BlockId properties_block_ = 0;  ///< The PatchProperties.

@@ -22,6 +22,11 @@ class OperationWeight {
   /// True if there is a weight, and the weighting is kCheck.
   [[nodiscard]] bool needs_check() const { return field_ && weighting_ == Weighting::kCheck; }
 
+  /// The field that has the weight, if it is applied or checked.
+  [[nodiscard]] std::optional<Field> get_used_field() const {
+    return is_applied() || needs_check() ? field_ : std::nullopt;
+  }
+
   /// The weight of each cell of the patch, as a dense array. Like the following functions, it needs a weight.
   [[nodiscard]] std::vector<double> evaluate_cells(const PatchStage& stage) const;
   /// The mean of the weight over each face normal to `axis`, as a dense array.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "solvers/interfaces.h"
+#include "solvers/root_partition.h"
 #include "solvers/stencil.h"
 
 namespace nudge::mesh {

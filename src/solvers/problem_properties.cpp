@@ -4,8 +4,9 @@
 #include <cmath>
 #include <numeric>
 
-#include "mesh/vector_loops.h"
 #include "solvers/krylov.h"
+#include "solvers/lanes.h"
+#include "solvers/root_partition.h"
 
 namespace nudge::mesh {
 namespace {
@@ -30,6 +31,25 @@ NUDGE_VECTOR_LOOPS double find_max_magnitude(std::span<const double> values) {
     max_bits = number_bits > max_bits ? number_bits : max_bits;
   }
   return std::bit_cast<double>(max_bits);
+}
+
+/// As add_equation for each cell. The number of cells is a multiple of kLaneCount.
+NUDGE_VECTOR_LOOPS void add_equations(std::span<const double> row_sums, const double* sources, SolutionBounds& bounds) {
+  constexpr double kInfinity = SolutionBounds::kInfinity;
+  Lanes min_values = Lanes{} + kInfinity, max_values = -min_values, min_sums = min_values;
+  for (std::size_t cell = 0; cell < row_sums.size(); cell += kLaneCount) {
+    Lanes sums, values;
+    load_lanes(&row_sums[cell], sums);
+    load_lanes(sources + cell, values);
+    // Without a row sum this is infinite, or NaN and ignored.
+    values /= sums + 0.0;
+    min_values = values < min_values ? values : min_values;
+    max_values = values > max_values ? values : max_values;
+    min_sums = sums < min_sums ? sums : min_sums;
+  }
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    bounds.add_bounds({min_values[lane], max_values[lane], min_sums[lane] > 0 ? 0U : 1U});
+  }
 }
 
 }  // namespace
@@ -148,21 +168,13 @@ std::vector<double> survey_patch(const PatchStage& stage, const PatchGrid& grid,
 
 SolutionBounds find_solution_bounds(std::span<const double> row_sums, std::span<const double> sources) {
   SolutionBounds bounds;
-  // Of the cells without a row sum, only the extreme sources matter.
-  double min_source = SolutionBounds::kInfinity;
-  double max_source = -SolutionBounds::kInfinity;
-  for (std::size_t cell = 0; cell < sources.size(); ++cell) {
-    if (row_sums[cell] > 0) {
-      bounds.add_equation(row_sums[cell], sources[cell]);
-      continue;
-    }
-    min_source = std::min(min_source, sources[cell]);
-    max_source = std::max(max_source, sources[cell]);
-    if (min_source < 0 && max_source > 0) break;
+  const std::size_t whole_count = sources.size() / kLaneCount * kLaneCount;
+  for (std::size_t start = 0; start < whole_count; start += kStripValueCount) {
+    add_equations(row_sums.subspan(start, std::min(kStripValueCount, whole_count - start)), &sources[start], bounds);
+    if (bounds.min == kNoBounds.min && bounds.max == kNoBounds.max) return bounds;
   }
-  if (min_source <= max_source) {
-    for (const double source : {min_source, max_source}) bounds.add_equation(0, source);
-  }
+  for (std::size_t cell = whole_count; cell < sources.size(); ++cell)
+    bounds.add_equation(row_sums[cell], sources[cell]);
   return bounds;
 }
 

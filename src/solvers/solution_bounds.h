@@ -48,4 +48,6 @@ struct SolutionBounds {
   std::uint64_t has_zero_row_sum = 0;  ///< Not a bool, since the bounds are sent and must have no padding.
 };
 
+inline constexpr SolutionBounds kNoBounds{-SolutionBounds::kInfinity, SolutionBounds::kInfinity};
+
 }  // namespace nudge::mesh

@@ -1,6 +1,6 @@
 // The functions of Simulation that add the operations of this directory.
 #include "solvers/axis_sum.h"
-#include "solvers/line_solve.h"
+#include "solvers/elliptic_line_solve.h"
 #include "solvers/multigrid_solve.h"
 #include "solvers/tridiagonal_solve.h"
 

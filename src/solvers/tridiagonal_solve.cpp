@@ -1,5 +1,6 @@
 #include "solvers/tridiagonal_solve.h"
 
+#include "solvers/line_rotation.h"
 #include "solvers/root_partition.h"
 
 namespace nudge::mesh {
@@ -25,7 +26,8 @@ TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name,
 }
 
 void TridiagonalSolve::load_equations(const PatchStage& stage, const TaskContext& task,
-                                      const LineEquations& equations) const {
+                                      std::span<double> storage) const {
+  const LineEquations equations = view_equations(storage);
   load_operand(stage, task, "lower", problem_.lower, equations.off_diagonals[0]);
   load_operand(stage, task, "diagonal", problem_.diagonal, equations.diagonals);
   load_operand(stage, task, "upper", problem_.upper, equations.off_diagonals[1]);
@@ -66,8 +68,22 @@ void TridiagonalSolve::apply_wall_conditions(const PatchStage& stage, const Line
   });
 }
 
-std::vector<double> TridiagonalSolve::evaluate_side_weights(const PatchStage& stage, const Box& slice) const {
-  return weight_.evaluate_sides(stage, slice);
+bool TridiagonalSolve::reduce_slice(const PatchStage& stage, std::span<double> storage, const Box& slice,
+                                    ArrayPacker& record, ArrayPacker& factors) const {
+  const LineEquations equations = view_equations(storage).select_box(slice);
+  const std::vector<RotatedLine> lines = rotate_lines(equations, factors);
+  equations.reduce_to_ends(name, stage, record);
+  record.append_array(lines);
+  record.append_array(weight_.evaluate_sides(stage, slice));
+  return !lines.empty();
+}
+
+void TridiagonalSolve::substitute_slice(std::span<double> storage, const Box& slice, std::span<const double> reply,
+                                        ArrayUnpacker& factors, const MutableArray& solution) const {
+  const LineEquations equations = view_equations(storage).select_box(slice);
+  const MutableArray values = solution.select_box(slice);
+  equations.substitute_ends(reply.first(2 * equations.get_grid().count_layer_cells(get_axis())), values);
+  if (!factors.is_at_end()) substitute_rotated_lines(name, get_axis(), factors, reply, values);
 }
 
 void TridiagonalSolve::check_constants(const PatchStage& stage, const TaskContext& task,
