@@ -9,6 +9,8 @@ foreach(source ${nudge_sources})
   target_link_libraries(${name} PRIVATE nudge::nudge)
 endforeach()
 
+add_executable(staging_designs EXCLUDE_FROM_ALL staging_designs.cpp)
+
 find_package(AMReX QUIET)
 if(AMReX_FOUND)
   file(GLOB amrex_sources CONFIGURE_DEPENDS amrex_*.cpp)

@@ -119,6 +119,8 @@ struct FieldOptions {
   double volume_weight_tolerance = 1e-6;
   /// Otherwise a step fails if it would store a NaN or an infinity in this field.
   bool allows_non_finite = false;
+  /// The axes along which the volume_weight varies. It is then evaluated for one layer of cells along the others.
+  std::array<bool, 3> volume_weight_axes{true, true, true};
 };
 
 struct ReductionOptions {

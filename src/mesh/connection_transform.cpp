@@ -67,24 +67,27 @@ void shift_along_axis(Region& region, FieldComponent source, FieldComponent resu
   if (!std::ranges::equal(region.get_boxes(), std::array{cells})) {
     throw Error("shift_along_axis needs the whole patch; call it in an add_kernel with set_interior_task_count(0)");
   }
-  region.for_each_cell([&](const Index& cell) { output(cell, result.component) = input(cell, source.component); });
   const auto& patch = dynamic_cast<const PatchRegion&>(region);
   const FieldSpec spec = create_shifted_spec(patch.get_field_spec(source.field), patch.get_field_spec(result.field),
                                              source.component, result.component);
   const int cell_count = cells.upper[shift.axis];
-  std::vector<double> components(spec.component_count > 1 ? spec.component_count * cell_count : 0);
+  const int first_component = spec.component_count > 1 ? 0 : source.component;
+  std::vector<double> components(spec.is_admissible ? spec.component_count * cell_count : 0);
   get_layer(cells, shift.axis, 0).for_each_index([&](const Index& start) {
     const double distance = compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start));
     const PeriodicLine target{&output(start, result.component), output.strides[shift.axis], cell_count};
-    if (components.empty()) return shift_field_line(spec, target, distance);
+    const double* first_value = &input(start, source.component);
+    if (components.empty()) return copy_shifted_line(first_value, input.strides[shift.axis], target, distance);
     const PeriodicLine line{components.data(), 1, cell_count, cell_count};
     for (int component = 0; component < spec.component_count; ++component) {
       for (int cell = 0; cell < cell_count; ++cell) {
-        line.get_value(cell, component) = *input.get_address(shift_index(start, shift.axis, cell), component);
+        line.get_value(cell, component) =
+            *input.get_address(shift_index(start, shift.axis, cell), first_component + component);
       }
     }
     shift_field_line(spec, line, distance);
-    for (int cell = 0; cell < cell_count; ++cell) target.get_value(cell, 0) = line.get_value(cell, source.component);
+    for (int cell = 0; cell < cell_count; ++cell)
+      target.get_value(cell, 0) = line.get_value(cell, source.component - first_component);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "mesh/divergence.h"
 
 #include "mesh/vector_loops.h"
+#include "mesh/volume_weights.h"
 
 namespace nudge::mesh {
 namespace {
@@ -59,24 +60,26 @@ NUDGE_VECTOR_LOOPS void apply_arrays(const DivergenceArrays& arrays) {
 
 }  // namespace
 
-void Divergence::apply_fluxes(const Box& box, const FluxViews& fluxes) const {
-  const Point& size = geometry.cell_size;
+InputView compute_divergence_factors(const FieldSpec& field, const PatchGeometry& geometry, double dt, const Box& box) {
   thread_local std::vector<double> factors;
-  if (field.volume_weight) {
-    factors.clear();
-    box.for_each_index(
-        [&](const Index& cell) { factors.push_back(dt / (size[0] * get_volume_weight(field, geometry, cell))); });
-  } else {
-    factors.assign(box.upper[0], dt / size[0]);
+  const double size = geometry.cell_size[0];
+  if (!field.volume_weight) {
+    factors.assign(box.upper[0], dt / size);
+    return {factors.data()};
   }
-  const InputView factor_view =
-      field.volume_weight ? make_view<const double>(factors.data(), box) : InputView{factors.data()};
+  const OutputView view = tabulate_volume_weights(field, geometry, box, factors);
+  for (double& factor : factors) factor = dt / (size * factor);
+  return make_input_view(view);
+}
+
+void Divergence::apply_fluxes(const Box& box, const FluxViews& fluxes, const InputView& factors) const {
+  const Point& size = geometry.cell_size;
   const Index& lower = box.lower;
   apply_arrays({.extents = {field, box},
                 .weight = weight,
                 .y_ratio = size[0] / size[1],
                 .z_ratio = size[0] / size[2],
-                .factors = {factor_view, lower},
+                .factors = {factors, lower},
                 .state = {state, lower},
                 .input = {input, lower},
                 .x_flux = {fluxes[0], lower},

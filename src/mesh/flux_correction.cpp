@@ -5,6 +5,7 @@
 #include "mesh/admissible_cells.h"
 #include "mesh/connection_transform.h"
 #include "mesh/halo.h"
+#include "mesh/volume_weights.h"
 
 namespace nudge::mesh {
 namespace {
@@ -37,9 +38,12 @@ class LinkFaces {
   /// Changes `state` as if the fluxes had been larger by `excess`.
   void add_fluxes(const FieldSpec& spec, const PatchGeometry& geometry, const OutputView& excess,
                   const OutputView& state) const {
+    thread_local std::vector<double> storage;
+    const OutputView weights =
+        spec.volume_weight ? tabulate_volume_weights(spec, geometry, get_cells(), storage) : OutputView{};
     box.for_each_index([&](const Index& face) {
       const Index cell = get_cell(face);
-      const double weight = spec.volume_weight ? get_volume_weight(spec, geometry, cell) : 1;
+      const double weight = spec.volume_weight ? *weights.get_address(cell) : 1;
       const double factor = (is_upper ? -1 : 1) / (geometry.cell_size[axis] * weight);
       for (int component = 0; component < spec.component_count; ++component) {
         *state.get_address(cell, component) += factor * *excess.get_address(face, component);

@@ -151,6 +151,7 @@ class FluxUpdate final : public KernelOperation {
   }
 
   void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
+    if (region.get_boxes().empty()) return;
     const FieldSpec& field = stage.program.fields[output_.index];
     const Divergence divergence{field,
                                 region.get_geometry(),
@@ -161,10 +162,12 @@ class FluxUpdate final : public KernelOperation {
                                 region.write(output_)};
     const bool is_boundary_task = region.get_task_index() == 0;
     const BoundaryFluxLayout layout = get_boundary_layout(stage);
+    const InputView factors =
+        compute_divergence_factors(field, region.get_geometry(), divergence.dt, get_bounding_box(region.get_boxes()));
     for (const Box& tile : list_tiles(region.get_boxes(), tile_shape_)) {
       prefetch_in_loops(divergence, tile);
       const FluxViews fluxes = compute_fluxes(region, tile);
-      divergence.apply_fluxes(tile, fluxes);
+      divergence.apply_fluxes(tile, fluxes, factors);
       if (is_boundary_task) save_boundary_fluxes(task, layout, tile, fluxes, weight_ * divergence.dt);
     }
   }

@@ -68,7 +68,7 @@ class PayloadBackup {
   }
 
   void restore_bytes() const {
-    for (const auto& [bytes, copy] : copies_) std::ranges::copy(copy, bytes.begin());
+    for (const auto& [bytes, copy] : copies_) std::copy(copy.begin(), copy.end(), bytes.begin());
   }
 
  private:

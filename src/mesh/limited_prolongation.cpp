@@ -17,7 +17,8 @@ class CellDivider {
  public:
   static constexpr int kChildCount = 1 << AxisCount;
 
-  CellDivider(const FieldSpec& field, const CoarsePatch& coarse) : field_(field), coarse_(coarse) {
+  CellDivider(const FieldSpec& field, const CoarsePatch& coarse, const Box& cells)
+      : field_(field), coarse_(coarse), fine_weights_(tabulate_child_weights(field, coarse.geometry, cells)) {
     for (int axis = 0, slot = 0; axis < field.dimension_count; ++axis) {
       if (field.is_divided(axis)) axes_[slot++] = axis;
     }
@@ -34,7 +35,8 @@ class CellDivider {
       if (box.contains_index(index)) addresses[child] = target.get_address(index);
     }
     std::optional<ChildWeights> storage;
-    const ChildWeights* weights = field_.volume_weight ? &storage.emplace(field_, coarse_.geometry, cell) : nullptr;
+    const ChildWeights* weights =
+        field_.volume_weight ? &storage.emplace(field_, coarse_.geometry, fine_weights_, cell) : nullptr;
     // Returns true if the bounds have scaled the children.
     const auto write_children = [&](const CellReconstruction& reconstruction, int component) {
       const double center = reconstruction.center;
@@ -223,14 +225,16 @@ class CellDivider {
 
   const FieldSpec& field_;
   const CoarsePatch& coarse_;
+  OutputView fine_weights_;
   std::array<int, 3> axes_{};  ///< Those along which cells are divided.
 };
 
 template <int AxisCount>
 [[gnu::flatten]] void divide_cells(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target,
                                    const Box& box) {
-  const CellDivider<AxisCount> divider(field, coarse);
-  coarsen_box(field, box).for_each_index([&](const Index& cell) { divider.divide_cell(cell, target, box); });
+  const Box cells = coarsen_box(field, box);
+  const CellDivider<AxisCount> divider(field, coarse, cells);
+  cells.for_each_index([&](const Index& cell) { divider.divide_cell(cell, target, box); });
 }
 
 }  // namespace

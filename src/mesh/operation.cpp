@@ -12,7 +12,7 @@ void Operation::declare_tasks(const PatchStage& stage, StageBuilder& builder) co
 
 void copy_block(PatchEditor& patch, BlockId source, BlockId target, Lifetime lifetime) {
   const ConstBytes bytes = patch.read_block(source);
-  std::ranges::copy(bytes, patch.resize_block(target, bytes.size(), lifetime).begin());
+  std::copy(bytes.begin(), bytes.end(), patch.resize_block(target, bytes.size(), lifetime).begin());
 }
 
 }  // namespace nudge::mesh

@@ -12,6 +12,7 @@
 
 #include "mesh/index_check.h"
 #include "mesh/state_checks.h"
+#include "mesh/vector_loops.h"
 #include "nudge/audit.h"
 
 namespace nudge::mesh {
@@ -50,6 +51,22 @@ class MarkerArithmeticScope {
   std::fenv_t environment_{};
 };
 
+NUDGE_VECTOR_LOOPS std::size_t count_markers(std::span<const std::uint64_t> values, std::uint64_t marker) {
+  std::size_t marker_count = 0;
+  for (const std::uint64_t value : values) marker_count += value == marker ? 1 : 0;
+  return marker_count;
+}
+
+/// Replaces `former_marker` by `marker`, and all other values by 0.
+NUDGE_VECTOR_LOOPS void replace_markers(std::span<std::uint64_t> values, std::uint64_t former_marker,
+                                        std::uint64_t marker) {
+  for (std::uint64_t& value : values) value = value == former_marker ? marker : 0;
+}
+
+NUDGE_VECTOR_LOOPS void fill_markers(std::span<std::uint64_t> values, std::uint64_t marker) {
+  for (std::uint64_t& value : values) value = marker;
+}
+
 struct ValuePosition {
   Index index;
   int component;
@@ -80,10 +97,14 @@ struct CheckedOutput {
 
   [[nodiscard]] ComponentMarkers find_markers(std::span<const std::uint64_t> values, std::uint64_t marker,
                                               int component) const {
+    const std::size_t component_size = array_box.count_indices();
+    if (count_markers(values.subspan(component * component_size, component_size), marker) == 0) {
+      return {.has_other_value = !std::ranges::all_of(boxes, &Box::is_empty)};
+    }
     ComponentMarkers markers;
     for_each_row(component, [&](const Index& first, std::size_t offset, std::size_t size) {
       const auto row = values.subspan(offset, size);
-      const auto marker_count = static_cast<std::size_t>(std::ranges::count(row, marker));
+      const auto marker_count = count_markers(row, marker);
       markers.has_other_value = markers.has_other_value || marker_count < size;
       if (marker_count == 0 || markers.first) return;
       markers.first = {shift_index(first, 0, static_cast<int>(std::ranges::find(row, marker) - row.begin())),
@@ -136,13 +157,16 @@ bool try_run(std::span<CheckedOutput> outputs, const Marker& marker, const Outpu
 bool run_on_markers(std::span<CheckedOutput> outputs, const OutputWriter& write_outputs,
                     const std::function<bool(std::uint64_t marker)>& needs_next) {
   std::uint64_t former_bits = kMarkers.front().bits;
-  for (CheckedOutput& output : outputs)
-    output.marked_values.assign(output.field->count_values(output.array_box), former_bits);
-  bool has_completed_run = false;
+  for (CheckedOutput& output : outputs) {
+    output.marked_values.resize(output.field->count_values(output.array_box));
+    fill_markers(output.marked_values, former_bits);
+  }
+  bool has_run = false, has_completed_run = false;
   for (const Marker& marker : kMarkers) {
     for (CheckedOutput& output : outputs) {
-      for (std::uint64_t& value : output.marked_values) value = value == former_bits ? marker.bits : 0;
+      if (has_run) replace_markers(output.marked_values, former_bits, marker.bits);
     }
+    has_run = true;
     former_bits = marker.bits;
     has_completed_run = try_run(outputs, marker, write_outputs) || has_completed_run;
     if (has_completed_run && !needs_next(marker.bits)) return false;

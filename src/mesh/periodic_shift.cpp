@@ -1,18 +1,31 @@
 #include "mesh/periodic_shift.h"
 
 #include <cmath>
-#include <numeric>
+#include <utility>
 #include <vector>
 
 #include "mesh/value_range.h"
+#include "mesh/vector_loops.h"
 
 namespace nudge::mesh {
 namespace {
 
+NUDGE_VECTOR_LOOPS void interpolate_cubic(const double* __restrict values, const std::array<double, 4>& weights,
+                                          int count, double* __restrict results, std::ptrdiff_t result_stride) {
+  const auto [first, second, third, fourth] = weights;
+  for (int cell = 0; cell < count; ++cell) {
+    // The leading 0 turns a result of -0 into +0.
+    results[cell * result_stride] =
+        0.0 + first * values[cell] + second * values[cell + 1] + third * values[cell + 2] + fourth * values[cell + 3];
+  }
+}
+
 /// A copy of a line, from which its shifted values are interpolated. A thread has one at a time.
 class LineInterpolator {
  public:
-  LineInterpolator(const PeriodicLine& line, int component_count, double distance)
+  /// `source` has the cell count and the component stride of `line`, and may be its own values.
+  LineInterpolator(const double* source, std::ptrdiff_t source_stride, const PeriodicLine& line, int component_count,
+                   double distance)
       : line_(line), component_count_(component_count), fraction_(distance - std::floor(distance)) {
     const double t = fraction_;
     weights_ = {-t * (t - 1) * (t - 2) / 6, (t + 1) * (t - 1) * (t - 2) / 2, -(t + 1) * t * (t - 2) / 2,
@@ -22,20 +35,21 @@ class LineInterpolator {
     thread_local std::vector<double> values;
     values.resize(static_cast<std::size_t>(count + 3) * component_count);
     values_ = values.data();
-    for (int component = 0, offset = 0; component < component_count; ++component) {
-      for (int copied_count = 0, index = first % count; copied_count < count + 3; ++copied_count) {
-        values[offset++] = line.get_value(index, component);
-        if (++index == count) index = 0;
+    double* value = values.data();
+    for (int component = 0; component < component_count; ++component, source += line.component_stride) {
+      for (int remaining_count = count + 3, index = first % count; remaining_count > 0; index = 0) {
+        const int end = std::min(count, index + remaining_count);
+        remaining_count -= end - index;
+#pragma GCC unroll 4
+        for (; index < end; ++index) *value++ = source[index * source_stride];
       }
     }
   }
 
   void write_cubic_values() const {
     for (int component = 0; component < component_count_; ++component) {
-      for (int cell = 0; cell < line_.cell_count; ++cell) {
-        line_.get_value(cell, component) =
-            std::inner_product(weights_.begin(), weights_.end(), get_stencil(cell, component), 0.0);
-      }
+      interpolate_cubic(get_stencil(0, component), weights_, line_.cell_count, &line_.get_value(0, component),
+                        line_.stride);
     }
   }
 
@@ -114,8 +128,12 @@ class LineInterpolator {
 
 }  // namespace
 
+void copy_shifted_line(const double* source, std::ptrdiff_t source_stride, const PeriodicLine& line, double distance) {
+  LineInterpolator(source, source_stride, line, 1, distance).write_cubic_values();
+}
+
 void shift_field_line(const FieldSpec& field, const PeriodicLine& line, double distance) {
-  const LineInterpolator interpolator(line, field.component_count, distance);
+  const LineInterpolator interpolator(line.first, line.stride, line, field.component_count, distance);
   interpolator.write_cubic_values();
   if (field.clamps_twist_shift) {
     const int group_size = field.limits_components_separately ? 1 : field.component_count;

@@ -20,5 +20,7 @@ struct PeriodicLine {
 /// sum. Around cells that its is_admissible rejects, the interpolation is linear and still conservative. With
 /// clamps_twist_shift, each result lies between the two nearest values instead. Both limits treat all components alike.
 void shift_field_line(const FieldSpec& field, const PeriodicLine& line, double distance);
+/// As shift_field_line without limits, from a single component at `source` to `line`.
+void copy_shifted_line(const double* source, std::ptrdiff_t source_stride, const PeriodicLine& line, double distance);
 
 }  // namespace nudge::mesh

@@ -108,8 +108,8 @@ class ChildCells {
   }
 
   /// Gives the values the coarse cell's weighted mean, or its weighted integral in a regrid.
-  void apply_weights() {
-    const ChildWeights weights(field_, coarse_.geometry, cell_);
+  void apply_weights(const OutputView& fine_weights) {
+    const ChildWeights weights(field_, coarse_.geometry, fine_weights, cell_);
     if (coarse_.rescaling_tolerance) {
       refinement_factor_ = weights.compute_refinement_factor(*coarse_.rescaling_tolerance);
     }
@@ -190,9 +190,10 @@ void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const Out
   thread_local std::vector<double> buffer;
   const OutputView fine = make_scratch_view(buffer, field, children);
   interpolate_values(field, coarse, fine, children);
+  const OutputView fine_weights = needs_weights ? tabulate_child_weights(field, coarse.geometry, cells) : OutputView{};
   cells.for_each_index([&](const Index& cell) {
     ChildCells child_cells(field, coarse, fine, cell);
-    if (needs_weights) child_cells.apply_weights();
+    if (needs_weights) child_cells.apply_weights(fine_weights);
     if (field.is_admissible && !child_cells.are_admissible()) child_cells.set_to_mean();
   });
   copy_values(field, make_input_view(fine), target, box);

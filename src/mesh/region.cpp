@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <cstring>
+
 #include "mesh/index_check.h"
 #include "mesh/output_check.h"
 
@@ -60,7 +62,7 @@ void repeat_initializer(PatchStage stage, PatchEditor& patch, Field field, Mutab
   };
   const absl::Cleanup restore_blocks = [&] {
     for (const auto& [block, bytes] : backups) {
-      if (!bytes.empty()) std::ranges::copy(bytes, patch.write_block(block).begin());
+      if (!bytes.empty()) std::copy(bytes.begin(), bytes.end(), patch.write_block(block).begin());
     }
   };
   save_block(kPayloadBlock);
@@ -68,9 +70,9 @@ void repeat_initializer(PatchStage stage, PatchEditor& patch, Field field, Mutab
     save_block(get_current_block(other));
     std::ranges::fill(patch.write_block(get_current_block(other)), std::byte{});
   }
-  std::ranges::copy(values, patch.write_block(get_current_block(field)).begin());
+  std::memcpy(patch.write_block(get_current_block(field)).data(), values.data(), values.size());
   edit_new_patch(stage, patch, stage.program.initializer);
-  std::ranges::copy(patch.read_block(get_current_block(field)), values.begin());
+  std::memcpy(values.data(), patch.read_block(get_current_block(field)).data(), values.size());
 }
 
 }  // namespace

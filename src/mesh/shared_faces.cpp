@@ -149,7 +149,8 @@ void ShareFacesOperation::send_faces(const PatchStage& stage, TaskContext& task)
       }
     });
     const ConstBytes bytes = as_bytes(std::span(values));
-    std::ranges::copy(bytes, task.send(link.id, MessageChannel(index, 0).get_send_tag(link), bytes.size()).begin());
+    std::copy(bytes.begin(), bytes.end(),
+              task.send(link.id, MessageChannel(index, 0).get_send_tag(link), bytes.size()).begin());
   });
 }
 
@@ -159,8 +160,8 @@ void ShareFacesOperation::receive_faces(const PatchStage& stage, TaskContext& ta
     const ConstBytes message = task.receive(link.id, MessageChannel(index, 0).get_receive_tag(link));
     if (is_refining(stage)) {
       size_bytes += message.size();
-      std::ranges::copy(message,
-                        task.resize_block(faces_block_, size_bytes, Lifetime::kStep).last(message.size()).begin());
+      std::copy(message.begin(), message.end(),
+                task.resize_block(faces_block_, size_bytes, Lifetime::kStep).last(message.size()).begin());
       return;
     }
     // The restriction of repeated values gives exactly the neighbor's.

@@ -10,14 +10,6 @@
 namespace nudge::mesh {
 namespace {
 
-using WallFunctionPointer = double (*)(const WallGhost&);
-
-/// Null unless the wall is a plain function. Only those can be compared.
-WallFunctionPointer find_wall_pointer(const FieldSpec& field) {
-  const auto* pointer = field.wall.target<WallFunctionPointer>();
-  return pointer == nullptr ? nullptr : *pointer;
-}
-
 bool is_known_equal_wall(const FieldSpec& left, const FieldSpec& right) {
   const auto normalize_wall = [](const FieldSpec& field) {
     const WallFunctionPointer wall = find_wall_pointer(field);

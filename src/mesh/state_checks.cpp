@@ -15,6 +15,7 @@ NUDGE_VECTOR_LOOPS bool are_finite(std::span<const double> values) {
   // An exponent of all ones carries into the sign bit. Integers raise no floating-point exception.
   constexpr std::uint64_t kExponentUnit = std::uint64_t{1} << 52U;
   std::uint64_t carries = 0;
+#pragma GCC unroll 4
   for (const double value : values) {
     carries |= (std::bit_cast<std::uint64_t>(value) & 0x7FFU * kExponentUnit) + kExponentUnit;
   }

@@ -8,22 +8,29 @@
 namespace nudge::mesh {
 namespace {
 
-/// Copies each row as `ChunkCount` chunks, or as many as it needs if that is 0. The last may overlap the one before.
+/// Copies each row as `ChunkCount` chunks, or as many as it needs if that is 0. The last two may overlap others.
 template <int ChunkSize, int ChunkCount>
 [[gnu::always_inline]] inline void copy_chunks(const StridedPointer<const double> source,
                                                const StridedPointer<double> target, const ArrayExtents extents) {
   using Chunk [[gnu::vector_size(ChunkSize * sizeof(double)), gnu::aligned(alignof(double))]] = double;
   const std::ptrdiff_t last = ChunkCount == 1 ? 0 : extents.row_size - ChunkSize;
-  const std::ptrdiff_t end = ChunkCount == 0 ? last : std::ptrdiff_t{ChunkCount - 1} * ChunkSize;
   for (int component = 0; component < extents.component_count; ++component) {
     for (int k = 0; k < extents.plane_count; ++k) {
       const double* input = source.get_row(0, k, component);
       double* output = target.get_row(0, k, component);
+      const auto copy_chunk = [&](std::ptrdiff_t i) __attribute__((always_inline)) {
+        *reinterpret_cast<Chunk*>(output + i) = *reinterpret_cast<const Chunk*>(input + i);
+      };
+#pragma GCC unroll 2
       for (int j = 0; j < extents.row_count; ++j, input += source.row_stride, output += target.row_stride) {
-        for (std::ptrdiff_t i = 0; i < end; i += ChunkSize) {
-          *reinterpret_cast<Chunk*>(output + i) = *reinterpret_cast<const Chunk*>(input + i);
+        if constexpr (ChunkCount == 0) {
+#pragma GCC unroll 4
+          for (std::ptrdiff_t i = 0; i < last; i += ChunkSize) copy_chunk(i);
+        } else {
+          for (int chunk = 0; chunk + 2 < ChunkCount; ++chunk) copy_chunk(chunk * ChunkSize);
+          if (ChunkCount > 1) copy_chunk(std::min<std::ptrdiff_t>((ChunkCount - 2) * ChunkSize, last));
         }
-        *reinterpret_cast<Chunk*>(output + last) = *reinterpret_cast<const Chunk*>(input + last);
+        copy_chunk(last);
       }
     }
   }
@@ -35,10 +42,11 @@ NUDGE_VECTOR_LOOPS void copy_rows(const StridedPointer<const double>& source, co
   const int row_size = extents.row_size;
   if (row_size == 1) return copy_chunks<1, 1>(source, target, extents);
   if (row_size == 2) return copy_chunks<2, 1>(source, target, extents);
-  if (row_size > 32) return copy_chunks<8, 0>(source, target, extents);
-  if (row_size > 24) return copy_chunks<8, 4>(source, target, extents);
-  if (row_size > 16) return copy_chunks<8, 3>(source, target, extents);
-  if (row_size > 8) return copy_chunks<8, 2>(source, target, extents);
+  // g++ moves a chunk that is wider than a register through the stack, so none has more than the 4 values of AVX2.
+  if (row_size > 32) return copy_chunks<4, 0>(source, target, extents);
+  if (row_size > 24) return copy_chunks<4, 8>(source, target, extents);
+  if (row_size > 16) return copy_chunks<4, 6>(source, target, extents);
+  if (row_size > 8) return copy_chunks<4, 4>(source, target, extents);
   if (row_size > 4) return copy_chunks<4, 2>(source, target, extents);
   if (row_size > 2) return copy_chunks<2, 2>(source, target, extents);
 }
@@ -106,7 +114,15 @@ OutputView view_field(const FieldSpec& field, MutableBytes block) { return view_
 
 void copy_array(const StridedPointer<const double>& source, const StridedPointer<double>& target,
                 const ArrayExtents& extents) {
-  copy_rows(source, target, extents);
+  if (extents.row_count != 1) return copy_rows(source, target, extents);
+  // In a layer along axis 1, the planes replace the rows, so that the innermost loop is long.
+  const auto replace_rows = [](auto pointer) {
+    pointer.row_stride = pointer.plane_stride;
+    return pointer;
+  };
+  ArrayExtents layer_extents = extents;
+  std::swap(layer_extents.row_count, layer_extents.plane_count);
+  copy_rows(replace_rows(source), replace_rows(target), layer_extents);
 }
 
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box) {

@@ -97,6 +97,18 @@ template <typename Value>
   return box;
 }
 
+/// `boxes` must not be empty.
+[[nodiscard]] inline Box get_bounding_box(std::span<const Box> boxes) {
+  Box bounds = boxes.front();
+  for (const Box& box : boxes) {
+    for (int axis = 0; axis < 3; ++axis) {
+      bounds.lower[axis] = std::min(bounds.lower[axis], box.lower[axis]);
+      bounds.upper[axis] = std::max(bounds.upper[axis], box.upper[axis]);
+    }
+  }
+  return bounds;
+}
+
 [[nodiscard]] inline Box get_cell_box(const Index& cell) { return shift_box({{}, {1, 1, 1}}, cell); }
 
 /// The indices of `box` with `layer` in place of those along `axis`.
@@ -183,6 +195,14 @@ inline void copy_values(const FieldSpec& field, const InputView& source, const O
 void restrict_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
 /// The target has twice the resolution, and repeats each value.
 void repeat_values(const FieldSpec& field, const InputView& source, const OutputView& target, const Box& box);
+
+using WallFunctionPointer = double (*)(const WallGhost&);
+
+/// Null unless the wall is a plain function. Only those can be compared.
+[[nodiscard]] inline WallFunctionPointer find_wall_pointer(const FieldSpec& field) {
+  const auto* pointer = field.wall.target<WallFunctionPointer>();
+  return pointer == nullptr ? nullptr : *pointer;
+}
 
 /// Calls the field's is_admissible for the cell whose component 0 is at `first_component`.
 [[nodiscard]] bool is_cell_admissible(const FieldSpec& field, const double* first_component,

@@ -3,15 +3,68 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <utility>
+
 #include "mesh/value_range.h"
 
 namespace nudge::mesh {
 
-ChildWeights::ChildWeights(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell)
+namespace {
+
+/// Compares the weights of one line of `box` along `axis`.
+void check_uniform_weight(const FieldSpec& field, const PatchGeometry& geometry, const Box& box, int axis) {
+  const double first_weight = get_volume_weight(field, geometry, box.lower);
+  for (int distance = 1; distance < box.get_extent(axis); distance *= 3) {
+    const Index cell = shift_index(box.lower, axis, distance);
+    const double weight = get_volume_weight(field, geometry, cell);
+    if (std::abs(weight - first_weight) <= 1e-12 * first_weight) continue;
+    const auto describe_center = [&](const Index& index) {
+      const Point center = geometry.get_cell_center(index);
+      return fmt::format("{:g}", fmt::join(std::span(center).first(field.dimension_count), ", "));
+    };
+    throw Error(
+        fmt::format("the volume_weight of field '{}' is {} at ({}) and {} at ({}), so volume_weight_axes[{}] "
+                    "must be true",
+                    field.name, first_weight, describe_center(box.lower), weight, describe_center(cell), axis));
+  }
+}
+
+}  // namespace
+
+OutputView tabulate_volume_weights(const FieldSpec& field, const PatchGeometry& geometry, const Box& box,
+                                   std::vector<double>& storage) {
+  Box table_box = box;
+  for (int axis = 0; axis < field.dimension_count; ++axis) {
+    if (field.volume_weight_axes[axis]) continue;
+    check_uniform_weight(field, geometry, box, axis);
+    // Rows stay complete, so that loops over them vectorize.
+    if (axis > 0) table_box = get_layer(table_box, axis, box.lower[axis]);
+  }
+  storage.resize(table_box.count_indices());
+  double* weight = storage.data();
+  table_box.for_each_index([&](const Index& cell) {
+    const bool is_repeated = !field.volume_weight_axes[0] && cell[0] > box.lower[0];
+    *weight = is_repeated ? weight[-1] : get_volume_weight(field, geometry, cell);
+    ++weight;
+  });
+  OutputView view = make_view(storage.data(), table_box);
+  for (int axis = 1; axis < field.dimension_count; ++axis) {
+    if (!field.volume_weight_axes[axis]) view.origin += box.lower[axis] * std::exchange(view.strides[axis], 0);
+  }
+  return view;
+}
+
+OutputView tabulate_child_weights(const FieldSpec& field, const PatchGeometry& geometry, const Box& box) {
+  if (!field.volume_weight || box.is_empty()) return {};
+  thread_local std::vector<double> storage;
+  return tabulate_volume_weights(field, rescale_geometry(field, geometry, true), refine_box(field, box), storage);
+}
+
+ChildWeights::ChildWeights(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& fine_weights,
+                           const Index& cell)
     : field_(field), geometry_(geometry), cell_(cell) {
-  const PatchGeometry fine_geometry = rescale_geometry(field, geometry, true);
   refine_box(field, get_cell_box(cell)).for_each_index([&](const Index& child) {
-    total_weight_ += weights_[count_++] = get_volume_weight(field, fine_geometry, child);
+    total_weight_ += weights_[count_++] = *fine_weights.get_address(child);
   });
 }
 
@@ -77,8 +130,9 @@ void restrict_weighted_values(const FieldSpec& field, const PatchGeometry& geome
   refine_box(field, get_cell_box({})).for_each_index([&](const Index& child) {
     child_offsets[child_count++] = child[0] + child[1] * source.strides[1] + child[2] * source.strides[2];
   });
+  const OutputView fine_weights = tabulate_child_weights(field, coarse_geometry, box);
   box.for_each_index([&](const Index& cell) {
-    const ChildWeights weights(field, coarse_geometry, cell);
+    const ChildWeights weights(field, coarse_geometry, fine_weights, cell);
     const double factor = conserves_integral ? weights.compute_refinement_factor(tolerance) : 1;
     const double* children = source.get_address(refine_box(field, get_cell_box(cell)).lower);
     ChildValues deviations{};

@@ -2,10 +2,17 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "mesh/transfer.h"
 
 namespace nudge::mesh {
+
+/// Evaluates the volume_weight of the cells in `box` into `storage`. The result is for get_address alone, and has a
+/// stride of 0 along axis 1 or 2 if that is not among the volume_weight_axes. Throws Error if the weight varies along
+/// such an axis.
+[[nodiscard]] OutputView tabulate_volume_weights(const FieldSpec& field, const PatchGeometry& geometry, const Box& box,
+                                                 std::vector<double>& storage);
 
 /// One value for each fine cell of a coarse cell, in memory order.
 using ChildValues = std::array<double, 8>;
@@ -13,8 +20,9 @@ using ChildValues = std::array<double, 8>;
 /// The volume weights of the fine cells of one coarse cell.
 class ChildWeights {
  public:
-  /// `geometry` has the coarse resolution.
-  ChildWeights(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell);
+  /// `geometry` has the coarse resolution. `fine_weights` is a result of tabulate_child_weights that covers `cell`.
+  ChildWeights(const FieldSpec& field, const PatchGeometry& geometry, const OutputView& fine_weights,
+               const Index& cell);
 
   [[nodiscard]] double compute_mean(const ChildValues& values) const;
   /// The weight of the coarse cell over the mean of its children's: the factor by which a conservative refinement
@@ -29,6 +37,10 @@ class ChildWeights {
   ChildValues weights_{};
   double total_weight_ = 0;
 };
+
+/// As tabulate_volume_weights, for the children of the coarse cells `box`. `geometry` has the coarse resolution. Valid
+/// until this thread's next call, and empty without a volume_weight.
+[[nodiscard]] OutputView tabulate_child_weights(const FieldSpec& field, const PatchGeometry& geometry, const Box& box);
 
 /// The relative amount by which a regrid may rescale the patch `values`, or 0 without a volume_weight. A smooth factor
 /// at cell centers needs a second-order amount, which is no error as long as the values vary by more.

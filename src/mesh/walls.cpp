@@ -43,14 +43,14 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
         index_sum_((is_upper ? 2 * geometry_.patch_shape[axis] : 0) - (spec_.face_axis == axis ? 0 : 1)) {}
 
   void apply_wall_function() {
-    ghosts_.for_each_index([&](const Index& index) {
-      WallGhost ghost{axis_, is_upper_, 0, get_coordinates(spec_, geometry_, index), geometry_.cell_size};
-      const Index mirror = get_mirror_index(index);
-      for (; ghost.component < spec_.component_count; ++ghost.component) {
-        ghost.mirror_value = *padded_.get_address(mirror, ghost.component);
-        *padded_.get_address(index, ghost.component) = spec_.wall(ghost);
-      }
-    });
+    const WallFunctionPointer wall = find_wall_pointer(spec_);
+    if (wall == reflect_even || wall == detail::reflect_by_default) {
+      reflect_values([](const WallGhost& ghost) { return reflect_even(ghost); });
+    } else if (wall == reflect_odd) {
+      reflect_values([](const WallGhost& ghost) { return reflect_odd(ghost); });
+    } else {
+      reflect_values(spec_.wall);
+    }
   }
 
   void run_boundary_kernel() {
@@ -90,6 +90,29 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
   }
 
  private:
+  template <typename Function>
+  [[gnu::flatten]] void reflect_values(const Function& get_ghost) const {
+    const StridedPointer values(padded_, {});
+    const int component_count = spec_.component_count;
+    PatchGeometry geometry = geometry_;
+    if (spec_.face_axis) geometry.center_offset[*spec_.face_axis] -= 0.5;
+    WallGhost ghost{.axis = axis_, .is_upper = is_upper_, .cell_size = geometry.cell_size};
+    const Box ghosts = ghosts_;
+    ghosts.for_each_index([&, axis = axis_, index_sum = index_sum_, stride = padded_.strides[axis_]](Index index) {
+      ghost.coordinates = geometry.get_cell_center(index);
+      double* value = values.get_row(index[1], index[2], 0) + index[0];
+      const std::ptrdiff_t mirror_offset = (index_sum - 2 * (axis == 0   ? index[0]
+                                                             : axis == 1 ? index[1]
+                                                                         : index[2])) *
+                                           stride;
+      for (int component = 0; component < component_count; ++component, value += values.component_stride) {
+        ghost.component = component;
+        ghost.mirror_value = value[mirror_offset];
+        *value = get_ghost(ghost);
+      }
+    });
+  }
+
   const TaskContext& task_;
   std::span<const PaddedField> fields_;
   Field field_;
