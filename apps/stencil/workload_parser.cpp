@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <system_error>
 
 #include "nudge/input_number.h"
+#include "nudge/input_overrides.h"
 #include "nudge/types.h"
 #include "stencil/workload.h"
 #include "stencil/workload_keys.h"
@@ -40,7 +42,8 @@ std::optional<Number> convert_number(const toml::node& node, Range<Number> range
 /// Reads the keys of one table into their members, and reports the keys that no call asked for.
 class TableReader {
  public:
-  TableReader(const toml::table& table, std::string prefix) : table_(&table), prefix_(std::move(prefix)) {}
+  TableReader(const toml::table& table, std::string prefix, std::string_view source_name)
+      : table_(&table), prefix_(std::move(prefix)), source_name_(source_name) {}
 
   template <typename Member, typename Number>
   void operator()(std::string_view key, Member& member, Range<Number> range) {
@@ -76,9 +79,18 @@ class TableReader {
   }
 
   /// Marks `key` as known. Returns null if the table does not have it.
-  const toml::node* find_key(std::string_view key) {
+  const toml::node* find_table(std::string_view key) {
     known_keys_.push_back(key);
     return table_->get(key);
+  }
+
+  /// As find_table, for a value, which --set may override.
+  const toml::node* find_key(std::string_view key) {
+    const toml::node* node = find_table(key);
+    const std::string* text = find_input_override(source_name_, prefix_ + std::string(key));
+    if (text == nullptr) return node;
+    toml::table parsed = detail::is_toml_value(*text) ? toml::parse("value = " + *text) : toml::table{{"value", *text}};
+    return overrides_.emplace(key, std::move(parsed)).first->second.get("value");
   }
 
   void refuse_unknown_keys() const {
@@ -91,18 +103,25 @@ class TableReader {
 
   /// If `key` is absent, the error is about its default, and points to the table.
   [[noreturn]] void refuse_value(std::string_view key, std::string_view allowed) const {
+    if (const auto entry = overrides_.find(key); entry != overrides_.end()) {
+      throw Error(fmt::format("--set: {}{} is {}; allowed: {}", prefix_, key, format_node(entry->second.at("value")),
+                              allowed));
+    }
     const toml::node* node = table_->get(key);
     throw_at(node != nullptr ? node->source() : table_->source(),
              fmt::format("{}{} is {}; allowed: {}", prefix_, key, node != nullptr ? format_node(*node) : "not set",
                          allowed));
   }
 
-  [[nodiscard]] bool has_key(std::string_view key) const { return table_->contains(key); }
+  [[nodiscard]] bool has_key(std::string_view key) const { return table_->contains(key) || overrides_.contains(key); }
+  [[nodiscard]] std::string_view get_source_name() const { return source_name_; }
 
  private:
   const toml::table* table_;
   std::string prefix_;
+  std::string_view source_name_;
   std::vector<std::string_view> known_keys_;
+  std::map<std::string_view, toml::table> overrides_;
 };
 
 // The constraints between keys.
@@ -142,15 +161,15 @@ void check_constraints(const FlareSettings& flare, const TableReader& reader) {
 }
 
 template <typename Settings>
-void read_table(const toml::table& table, std::string prefix, Settings& settings) {
-  TableReader reader(table, std::move(prefix));
+void read_table(const toml::table& table, std::string prefix, const TableReader& root, Settings& settings) {
+  TableReader reader(table, std::move(prefix), root.get_source_name());
   visit_keys(settings, reader);
   reader.refuse_unknown_keys();
   check_constraints(settings, reader);
 }
 
 void read_flares(TableReader& root, Workload& workload) {
-  const toml::node* node = root.find_key("flares");
+  const toml::node* node = root.find_table("flares");
   if (node == nullptr) return;
   const toml::array* tables = node->as_array();
   if (tables == nullptr || !(tables->empty() || tables->is_array_of_tables())) {
@@ -158,7 +177,7 @@ void read_flares(TableReader& root, Workload& workload) {
   }
   for (const toml::node& table : *tables) {
     std::string prefix = fmt::format("flares[{}].", workload.flares.size());
-    read_table(*table.as_table(), std::move(prefix), workload.flares.emplace_back());
+    read_table(*table.as_table(), std::move(prefix), root, workload.flares.emplace_back());
   }
 }
 
@@ -176,14 +195,14 @@ toml::table parse_toml(std::string_view toml_text, std::string_view source_name)
 Workload parse_workload(std::string_view toml_text, std::string_view source_name) {
   const toml::table document = parse_toml(toml_text, source_name);
   Workload workload;
-  TableReader root(document, "");
+  TableReader root(document, "", source_name);
   visit_keys(workload, root);
   read_flares(root, workload);
   visit_tables(workload, [&](std::string_view name, auto& settings) {
-    const toml::node* node = root.find_key(name);
-    if (node == nullptr) return;
-    if (!node->is_table()) root.refuse_value(name, fmt::format("one table that starts with [{}]", name));
-    read_table(*node->as_table(), fmt::format("{}.", name), settings);
+    const toml::node* node = root.find_table(name);
+    if (node != nullptr && !node->is_table()) root.refuse_value(name, fmt::format("one table that starts with [{}]", name));
+    const toml::table empty_table;
+    read_table(node != nullptr ? *node->as_table() : empty_table, fmt::format("{}.", name), root, settings);
   });
   root.refuse_unknown_keys();
   return workload;

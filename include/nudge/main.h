@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "nudge/core.h"
 
@@ -15,6 +17,8 @@ struct ApplicationOptions {
   std::filesystem::path workload_path;  ///< The input file. Empty if none was given.
   std::uint64_t scale = 1;              ///< --scale, by default the initial node count.
   double cost_scale = 1.0;              ///< --cost-scale. Must not affect the output.
+  /// --set, by key. Read them with Parameters or find_input_override, or the command refuses them.
+  std::map<std::string, std::string> overrides{};
 };
 
 /// Throws Error if the workload is invalid.

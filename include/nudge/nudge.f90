@@ -5,6 +5,7 @@
 module nudge
   use, intrinsic :: iso_c_binding
   implicit none
+  private :: c_find_override, copy_c_string
 
   integer(c_int64_t), parameter :: NUDGE_WHOLE_BLOCK = -1
   integer(c_int), parameter :: NUDGE_LIFETIME_PERSISTENT = 0, NUDGE_LIFETIME_STEP = 1
@@ -61,6 +62,12 @@ module nudge
       type(c_ptr), value :: setup
       character(kind=c_char), intent(in) :: name(*), value(*)
     end subroutine
+    function c_find_override(options, key) result(value) bind(c, name="nudge_find_override")
+      import
+      type(nudge_options), intent(in) :: options
+      character(kind=c_char), intent(in) :: key(*)
+      type(c_ptr) :: value
+    end function
     subroutine c_set_kernel_name(setup, kernel, name) bind(c, name="nudge_set_kernel_name")
       import
       type(c_ptr), value :: setup
@@ -263,15 +270,33 @@ contains
   function nudge_get_workload_path(options) result(path)
     type(nudge_options), intent(in) :: options
     character(:), allocatable :: path
+    path = copy_c_string(options%workload_path)
+  end function
+
+  !> Returns the VALUE of `--set key=VALUE`, or `default_value`.
+  function nudge_get_override(options, key, default_value) result(value)
+    type(nudge_options), intent(in) :: options
+    character(*), intent(in) :: key, default_value
+    character(:), allocatable :: value
+    type(c_ptr) :: address
+
+    address = c_find_override(options, trim(key)//c_null_char)
+    value = default_value
+    if (c_associated(address)) value = copy_c_string(address)
+  end function
+
+  function copy_c_string(address) result(text)
+    type(c_ptr), intent(in) :: address
+    character(:), allocatable :: text
     character(kind=c_char), pointer :: characters(:)
     integer :: length
 
-    call c_f_pointer(options%workload_path, characters, [huge(length)])
+    call c_f_pointer(address, characters, [huge(length)])
     length = 0
     do while (characters(length + 1) /= c_null_char)
       length = length + 1
     end do
-    path = transfer(characters(1:length), repeat(" ", length))
+    text = transfer(characters(1:length), repeat(" ", length))
   end function
 
   !> Returns the bytes as an array, without copying. For other types and shapes, call c_f_pointer on bytes%data.

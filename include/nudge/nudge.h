@@ -78,6 +78,8 @@ void nudge_raise_error(const char* message);
 /* Records a setting that affects the output. Both functions copy their strings. */
 void nudge_add_configuration(nudge_setup* setup, const char* name, const char* value);
 void nudge_set_kernel_name(nudge_setup* setup, uint32_t kernel, const char* name);
+/* The VALUE of `--set key=VALUE`, or null. Only for the factory, which must ask for every key that --set names. */
+const char* nudge_find_override(const nudge_options* options, const char* key);
 
 void nudge_add_task(nudge_builder* builder, uint32_t kernel, uint64_t argument, nudge_task_kind kind);
 void nudge_declare_read(nudge_builder* builder, uint32_t block, uint64_t offset, uint64_t size_bytes);

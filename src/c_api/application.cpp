@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "c_api/handles.h"
+#include "nudge/input_overrides.h"
 #include "nudge/main.h"
 
 struct nudge_setup {  // NOLINT(readability-identifier-naming)
@@ -91,4 +92,9 @@ void nudge_add_configuration(nudge_setup* setup, const char* name, const char* v
 
 void nudge_set_kernel_name(nudge_setup* setup, uint32_t kernel, const char* name) {
   setup->kernel_names[kernel] = name;
+}
+
+const char* nudge_find_override(const nudge_options* options, const char* key) {
+  const std::string* value = nudge::find_input_override(options->workload_path, key);
+  return value == nullptr ? nullptr : value->c_str();
 }

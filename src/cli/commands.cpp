@@ -125,8 +125,25 @@ CLI::Validator require_integer(std::int64_t minimum, std::int64_t maximum) {
 
 CLI::Validator require_number(double minimum, double maximum) { return require_range(minimum, maximum, "a number"); }
 
+void add_override_option(CLI::App& command, InputOverrides& overrides) {
+  command.add_option("--set", "KEY=VALUE overrides a value of the input file; may be repeated")
+      ->expected(1)
+      ->take_all()
+      ->each([&overrides](const std::string& assignment) {
+        const std::size_t separator = assignment.find('=');
+        if (separator == 0 || separator == std::string::npos) {
+          throw CLI::ValidationError(assignment + " is not KEY=VALUE, such as mesh.patch_cells=32");
+        }
+        const std::string key = assignment.substr(0, separator);
+        if (!overrides.emplace(key, assignment.substr(separator + 1)).second) {
+          throw CLI::ValidationError(key + " is given twice");
+        }
+      });
+}
+
 void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   command.add_option("WORKLOAD", options.path, "The application's input file");
+  add_override_option(command, options.overrides);
   command.add_option("--scale", options.scale, "Problem size; by default the initial node count")
       ->check(require_integer(1));
   command.add_option("--steps", options.step_count, "The last step to compute")->check(require_integer(1));

@@ -44,6 +44,8 @@ class CommandLine {
 /// Accepts a finite number from `minimum` to `maximum`.
 [[nodiscard]] CLI::Validator require_number(double minimum, double maximum);
 
+/// --set.
+void add_override_option(CLI::App& command, InputOverrides& overrides);
 void add_workload_options(CLI::App& command, WorkloadOptions& options);
 /// Includes the workload options. --nodes is optional: see CLI::App::get_option.
 void add_run_options(CLI::App& command, RunOptions& options);

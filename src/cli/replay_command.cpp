@@ -9,6 +9,7 @@ namespace {
 struct ReplayOptions {
   std::filesystem::path task_path;
   std::filesystem::path workload_path;
+  InputOverrides overrides;
 };
 
 void bind_options(CLI::App& command, ReplayOptions& options) {
@@ -17,11 +18,13 @@ void bind_options(CLI::App& command, ReplayOptions& options) {
       ->check(CLI::ExistingFile);
   command.add_option("WORKLOAD", options.workload_path,
                      "The application's input file; by default that of the run, in the run's working directory");
+  add_override_option(command, options.overrides);
 }
 
 ExitCode execute_replay(const ReplayOptions& options, const ApplicationFactory& create_application) {
   const SavedTask saved = read_saved_task(options.task_path);
-  WorkloadOptions workload_options{.path = options.workload_path};
+  WorkloadOptions workload_options{.path = options.workload_path, .overrides = options.overrides};
+  workload_options.overrides.insert(saved.overrides.begin(), saved.overrides.end());
   if (options.workload_path.empty()) {
     workload_options.path = saved.workload_path;
     std::error_code ignored_error;  // On another host the paths are relative to the current directory.

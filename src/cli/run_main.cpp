@@ -6,6 +6,7 @@
 #include <optional>
 #include <tuple>
 
+#include "base/input_override_scope.h"
 #include "cli/commands.h"
 #include "graph/application_scope.h"
 #include "nudge/main.h"
@@ -23,7 +24,10 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   const ApplicationFactory create_with_traps = [&create_application](const ApplicationOptions& options) {
     resume_application_traps();
     const absl::Cleanup suspend_traps = suspend_application_traps;
-    return create_application(options);
+    InputOverrideScope override_scope(options);
+    auto application = create_application(options);
+    override_scope.refuse_unread_keys();
+    return application;
   };
   // Some processes create the application twice, and its constants must equal those of the others.
   const ApplicationMode main_mode;

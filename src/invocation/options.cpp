@@ -52,7 +52,7 @@ Workload load_workload(const WorkloadOptions& options, std::uint64_t default_sca
                        const ApplicationFactory& create_application) {
   check_input_file(options);
   Workload workload{.scale = options.scale.value_or(default_scale)};
-  workload.application = create_application({options.path, workload.scale, options.cost_scale});
+  workload.application = create_application({options.path, workload.scale, options.cost_scale, options.overrides});
   std::ignore = count_initial_patches(*workload.application);
   workload.final_step = {options.step_count.value_or(workload.application->get_step_count())};
   return workload;
@@ -66,6 +66,7 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
     if (is_present) arguments.insert(arguments.end(), {name, fmt::format("{}", value)});
   };
   add_option("--scale", workload.scale.value_or(0), workload.scale.has_value());
+  for (const auto& [key, value] : workload.overrides) arguments.push_back(fmt::format("--set={}={}", key, value));
   add_option("--cost-scale", workload.cost_scale);
   add_option("--nodes", options.node_count);
   add_option("--workers", options.worker_count);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +15,9 @@
 
 namespace nudge {
 
+/// The values of --set, by key.
+using InputOverrides = std::map<std::string, std::string>;
+
 /// What to compute. For `reference` and every subcommand that starts nodes.
 struct WorkloadOptions {
   std::filesystem::path path;
@@ -22,6 +26,7 @@ struct WorkloadOptions {
   double cost_scale = 1.0;
   std::uint64_t commit_interval = 1;
   std::filesystem::path report_path;
+  InputOverrides overrides;
 };
 
 /// --from and --from-step.

@@ -12,12 +12,13 @@ namespace nudge {
 struct SavedTask {
   std::string working_directory;
   std::string workload_path;
+  std::map<std::string, std::string> overrides;
   std::uint64_t scale = 1;
   std::map<std::string, std::string> configuration;
   BufferChain encoded_execution;
   TaskIndex task = 0;
   InputBackup backup;
-  NUDGE_FIELDS(working_directory, workload_path, scale, configuration, encoded_execution, task, backup)
+  NUDGE_FIELDS(working_directory, workload_path, overrides, scale, configuration, encoded_execution, task, backup)
 };
 
 /// Both throw Error.

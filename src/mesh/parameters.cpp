@@ -7,6 +7,7 @@
 
 #include "nudge/file_hash.h"
 #include "nudge/input_number.h"
+#include "nudge/input_overrides.h"
 #include "nudge/types.h"
 
 namespace nudge {
@@ -61,17 +62,25 @@ template <typename Value, typename Reader>
 Value Parameters::get_value(const std::string& key, Value default_value, const Reader& read_value,
                             const std::string& allowed) {
   Value value = std::move(default_value);
-  // No reader accepts a table.
-  for (const auto* nodes : {&document_->tables, &document_->values}) {
-    const auto entry = nodes->find(key);
-    if (entry == nodes->end()) continue;
-    const toml::node& node = *entry->second;
+  const auto read_node = [&](const toml::node& node, const std::string& location) {
     std::optional<Value> given = read_value(node);
     if (!given) {
-      throw Error(fmt::format("{}: {} must be {}, but is {}", document_->describe_location(node), key, allowed,
-                              Document::describe_value(node)));
+      throw Error(fmt::format("{}: {} must be {}, but is {}", location, key, allowed, Document::describe_value(node)));
     }
     value = std::move(*given);
+  };
+  if (const std::string* text = find_input_override(document_->path, key)) {
+    toml::table parsed = detail::is_toml_value(*text) ? toml::parse("value = " + *text) : toml::table();
+    // For a string key, 007 and 1e3 are text.
+    const bool is_text = parsed.empty() || (std::is_same_v<Value, std::string> && !parsed.at("value").is_string());
+    if (is_text) parsed.insert_or_assign("value", *text);
+    read_node(parsed.at("value"), fmt::format("--set {}={}", key, *text));
+  } else {
+    // No reader accepts a table.
+    for (const auto* nodes : {&document_->tables, &document_->values}) {
+      const auto entry = nodes->find(key);
+      if (entry != nodes->end()) read_node(*entry->second, document_->describe_location(*entry->second));
+    }
   }
   used_values_[key] = fmt::to_string(value);
   return value;

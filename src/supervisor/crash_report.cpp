@@ -98,11 +98,12 @@ void CrashReport::publish_backtrace(const std::filesystem::path& directory) {
               directory);
 }
 
-void CrashReport::copy_task_inputs(const std::filesystem::path& workload_path) {
+void CrashReport::copy_task_inputs(const WorkloadOptions& options) {
   if (fault_.call == nullptr || fault_.call->backup == nullptr) return;
   std::error_code ignored_error;
   saved_task_ = {std::filesystem::current_path(ignored_error),
-                 workload_path,
+                 options.path,
+                 options.overrides,
                  workload_.scale,
                  workload_.application->get_configuration(),
                  encode(*fault_.call->execution),
@@ -134,7 +135,7 @@ CrashReporter create_local_crash_reporter(const Workload& workload, const Worklo
     if (std::exchange(has_reported, true) && !fault.is_fatal()) return;
     CrashReport report(fault, workload);
     report.publish_backtrace({});
-    if (options != nullptr) report.copy_task_inputs(options->path);
+    if (options != nullptr) report.copy_task_inputs(*options);
     report.publish_saved_task({});
     if (!fault.is_fatal()) return;
     print_to_stderr("error: {}\n", report.format_summary());

@@ -96,7 +96,7 @@ void FaultMonitor::handle_fault(const CallFault& fault) {
     for (int attempt = 0; !guard.try_lock() && (!fault.is_fatal() || attempt < kMaxLockAttemptCount); ++attempt) {
       std::this_thread::sleep_for(kLockAttemptInterval);
     }
-    report.copy_task_inputs(config_.run.workload.path);
+    report.copy_task_inputs(config_.run.workload);
   }
   report.publish_saved_task(config_.data_directory);
 }

@@ -1,0 +1,20 @@
+// The values of `--set KEY=VALUE`, for a program that parses its input file itself. `Parameters` applies them already.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace nudge {
+
+/// Returns the VALUE of `--set key=VALUE`, or null. Only the function that creates the application gets values, and
+/// only if `input_path` is its ApplicationOptions::workload_path. They are valid until it returns. The command then
+/// fails if it has not asked for every KEY.
+[[nodiscard]] const std::string* find_input_override(const std::filesystem::path& input_path, const std::string& key);
+
+namespace detail {
+
+/// True if "value = " + `text` is a TOML document with one value and no comment. Other text is a string as it is.
+[[nodiscard]] bool is_toml_value(const std::string& text);
+
+}  // namespace detail
+}  // namespace nudge
