@@ -1,5 +1,6 @@
 // A mesh program whose input adds a field, a scalar and a lagged reduction before the others, as a new build might.
 #include <cmath>
+#include <cstdlib>
 #include <cstring>
 
 #include "nudge/mesh.h"
@@ -30,6 +31,9 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
   const Scalar time = simulation.add_scalar("time");
   const Reduction mass = simulation.add_reduction("mass", nudge::Sum{}, {.lag = 4});
   const double rate = input.get_number("rate", 0.25);
+  // An input that the run's identity lacks.
+  const char* hidden_source = std::getenv("CHANGING_APPLICATION_SOURCE");
+  const double source_factor = hidden_source != nullptr ? std::stod(hidden_source) : 1e-6;
 
   simulation.set_initializer([=](Region& region) {
     const PatchGeometry geometry = region.get_geometry();
@@ -47,7 +51,7 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
   const auto advect = [=](Region& region) {
     const InputView former = region.read(density);
     const OutputView next = region.write(density);
-    const double source = 1e-6 * (region.get_reduction(mass) + region.get_scalar(time));
+    const double source = source_factor * (region.get_reduction(mass) + region.get_scalar(time));
     double sum = 0;
     region.for_each_cell([&](const Index& cell) {
       sum += next(cell) = std::lerp(former(cell), former(shift_index(cell, 0, -1)), rate) + source;

@@ -104,8 +104,8 @@ class TableReader {
   /// If `key` is absent, the error is about its default, and points to the table.
   [[noreturn]] void refuse_value(std::string_view key, std::string_view allowed) const {
     if (const auto entry = overrides_.find(key); entry != overrides_.end()) {
-      throw Error(fmt::format("--set: {}{} is {}; allowed: {}", prefix_, key, format_node(entry->second.at("value")),
-                              allowed));
+      throw Error(
+          fmt::format("--set: {}{} is {}; allowed: {}", prefix_, key, format_node(entry->second.at("value")), allowed));
     }
     const toml::node* node = table_->get(key);
     throw_at(node != nullptr ? node->source() : table_->source(),
@@ -200,7 +200,8 @@ Workload parse_workload(std::string_view toml_text, std::string_view source_name
   read_flares(root, workload);
   visit_tables(workload, [&](std::string_view name, auto& settings) {
     const toml::node* node = root.find_table(name);
-    if (node != nullptr && !node->is_table()) root.refuse_value(name, fmt::format("one table that starts with [{}]", name));
+    if (node != nullptr && !node->is_table())
+      root.refuse_value(name, fmt::format("one table that starts with [{}]", name));
     const toml::table empty_table;
     read_table(node != nullptr ? *node->as_table() : empty_table, fmt::format("{}.", name), root, settings);
   });

@@ -10,7 +10,8 @@
 namespace nudge {
 
 /// A key is a dotted path, such as "blob.radius". A value of the wrong type or outside its range throws Error with the
-/// key, the line and what is allowed. `--set KEY=VALUE` overrides the run's input file while the application is created.
+/// key, the line and what is allowed. `--set KEY=VALUE` overrides the run's input file while the application is
+/// created.
 class Parameters {
  public:
   /// With an empty path, every key has its default value. Throws Error if the file is unreadable or not TOML.

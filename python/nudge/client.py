@@ -1,23 +1,31 @@
 """Follows a run through the program's subcommands, which authenticate, verify and fail over."""
 
 import contextlib
+import fcntl
 import json
 import os
 import re
 import subprocess
 import tempfile
 import warnings
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import IO, Any
+from typing import IO, TYPE_CHECKING, Any
+
+import numpy as np
 
 from nudge.cache import ClientCache
 from nudge.errors import NudgeError
 from nudge.mesh import MeshLayout, MeshPatch
 from nudge.raw import Patch, read_raw_export
-from nudge.series import Series, parse_series
+from nudge.series import Series, convert_to_dataset, parse_series
+
+if TYPE_CHECKING:
+    import xarray
 
 PathArgument = str | os.PathLike[str]
+Box = tuple[Sequence[float], Sequence[float]]
+PIPE_BYTES = 1 << 20
 EXIT_CODE_LINE = re.compile(r"^exit code: (\d+)$", re.MULTILINE)
 ERROR_PREFIX = re.compile(r"^error: ", re.MULTILINE)
 WARNING_LINE = re.compile(r"^warning: (.*)$", re.MULTILINE)
@@ -42,14 +50,15 @@ class Client:
 
     def __init__(self, directory: PathArgument | None = None, *, addresses: Sequence[str] = (),
                  secret_file: PathArgument | None = None, program: PathArgument = "nudge",
-                 workload: PathArgument | None = None) -> None:
+                 workload: PathArgument | None = None, overrides: Mapping[str, object] | None = None) -> None:
         """Takes either `directory`, a data directory or an archive, or `addresses` (HOST:PORT) and `secret_file`.
 
-        `program` is `nudge` or any application that calls run_main; it need not be the run's own. Only step 0 needs
-        the run's own, and its input file as `workload`.
+        `program` is `nudge` or any application that calls run_main; it need not be the run's own. Only step 0 and
+        `recompute` need the run's own, its input file as `workload`, and its --set values as `overrides`.
         """
         self._program = os.fspath(program)
         self._workload_arguments = [] if workload is None else ["--workload", os.path.abspath(workload)]
+        self._workload_arguments += [f"--set={key}={_format_value(value)}" for key, value in (overrides or {}).items()]
         if directory is not None and not addresses and secret_file is None:
             self._cluster_arguments = ["--data-dir", os.path.abspath(directory)]
         elif directory is None and addresses and secret_file is not None:
@@ -96,22 +105,38 @@ class Client:
             arguments.append(f"--to={last_step}")
         return parse_series(self._read_output("series", *arguments))
 
-    def read_patches(self, step: int) -> Generator[Patch, None, None]:
-        """Yields the verified patches of a saved step in id order, and holds one at a time."""
-        return self._export_patches(step, [])
+    def read_series_dataset(self, names: Sequence[str] = (), *, first_step: int = 1,
+                            last_step: int | None = None) -> "xarray.Dataset":
+        """As read_series, along the dimension "step". Needs xarray."""
+        return convert_to_dataset(self.read_series(names, first_step=first_step, last_step=last_step))
 
-    def read_mesh_patches(self, step: int, *, box: tuple[Sequence[float], Sequence[float]] | None = None,
-                          level: int | None = None, fields: Sequence[str] = ()) -> Generator[MeshPatch, None, None]:
+    def read_dataset(self, step: int, *, level: int = 0, box: Box | None = None, fields: Sequence[str] = (),
+                     recompute: bool = False) -> "xarray.Dataset":
+        """Returns the arrays of `export --format netcdf`, in memory. Needs xarray, netCDF4 and the NetCDF library."""
+        import xarray
+        with tempfile.TemporaryDirectory(prefix="nudge-dataset-") as directory:
+            path = os.path.join(directory, "step.nc")
+            self._read_output("export", *self._format_step(step, recompute), "--format=netcdf", f"--output={path}",
+                              *_format_selection(box, level, fields))
+            return xarray.load_dataset(path)
+
+    def read_patches(self, step: int, *, recompute: bool = False,
+                     shard: tuple[int, int] | None = None) -> Generator[Patch, None, None]:
+        """Yields the verified patches of a step in id order, and holds one at a time.
+
+        With `recompute`, a step that is not saved is computed again. `shard` is (I, N), for part I of N, from 0.
+        """
+        return self._export_patches(step, recompute, _format_shard(shard))
+
+    def read_mesh_patches(self, step: int, *, box: Box | None = None, level: int | None = None,
+                          fields: Sequence[str] = (), recompute: bool = False,
+                          shard: tuple[int, int] | None = None) -> Generator[MeshPatch, None, None]:
         """As read_patches, for an application of the mesh library.
 
         Reads only the patches of `level` that overlap `box`, a lower and an upper corner, and only their `fields`.
         """
-        arguments = _format_repeated_option("field", fields)
-        if box is not None:
-            arguments.append("--box=" + ",".join(str(float(value)) for corner in box for value in corner))
-        if level is not None:
-            arguments.append(f"--level={level}")
-        with self._cache.pin_run(), contextlib.closing(self._export_patches(step, arguments)) as patches:
+        arguments = _format_selection(box, level, fields) + _format_shard(shard)
+        with self._cache.pin_run(), contextlib.closing(self._export_patches(step, recompute, arguments)) as patches:
             layout = None
             for patch in patches:
                 layout = layout or self.mesh_layout
@@ -122,8 +147,12 @@ class Client:
         """Each access asks the run, because another one may have replaced it."""
         return MeshLayout(json.loads(self._read_output("status", "--configuration")))
 
-    def _export_patches(self, step: int, selection_arguments: list[str]) -> Generator[Patch, None, None]:
-        with self._run_subcommand("export", f"--step={step}", "--output=/dev/stdout", *self._workload_arguments,
+    def _format_step(self, step: int, recompute: bool) -> list[str]:
+        return [f"--step={step}", *self._workload_arguments, *(["--recompute"] if recompute else [])]
+
+    def _export_patches(self, step: int, recompute: bool,
+                        selection_arguments: list[str]) -> Generator[Patch, None, None]:
+        with self._run_subcommand("export", *self._format_step(step, recompute), "--output=/dev/stdout",
                                   *selection_arguments) as (_, output):
             for patch in read_raw_export(output, allows_empty=bool(selection_arguments)):
                 self._cache.report_progress()
@@ -148,6 +177,9 @@ class Client:
                 raise NudgeError(f"cannot start {self._program}: {error.strerror}; pass its path as program") from error
             with process:
                 assert process.stdout
+                # It fails beyond the user's quota of pipe memory, which only makes an export slower.
+                with contextlib.suppress(OSError):
+                    fcntl.fcntl(process.stdout, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
                 try:
                     yield input_writer, process.stdout
                 except NudgeError:
@@ -162,6 +194,24 @@ class Client:
 
 def _format_repeated_option(name: str, values: Sequence[str]) -> list[str]:
     return [f"--{name}={value}" for value in ([values] if isinstance(values, str) else values)]
+
+
+def _format_selection(box: Box | None, level: int | None, fields: Sequence[str]) -> list[str]:
+    arguments = _format_repeated_option("field", fields)
+    if box is not None:
+        arguments.append("--box=" + ",".join(str(float(value)) for corner in box for value in corner))
+    if level is not None:
+        arguments.append(f"--level={level}")
+    return arguments
+
+
+def _format_shard(shard: tuple[int, int] | None) -> list[str]:
+    return [] if shard is None else [f"--shard={shard[0]}/{shard[1]}"]
+
+
+def _format_value(value: object) -> str:
+    """TOML writes booleans in lower case."""
+    return str(value).lower() if isinstance(value, (bool, np.bool_)) else str(value)
 
 
 def _check_exit_code(name: str, process: subprocess.Popen[bytes], error_file: IO[bytes]) -> None:

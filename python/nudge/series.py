@@ -2,9 +2,13 @@
 
 import csv
 import io
+from typing import TYPE_CHECKING
 
 import numpy as np
 import numpy.typing as npt
+
+if TYPE_CHECKING:
+    import xarray
 
 Series = dict[str, npt.NDArray[np.float64] | npt.NDArray[np.int64]]
 
@@ -28,3 +32,16 @@ def parse_series(text: str) -> Series:
             series[names[column]] = table[:, column]
         column = max(end, column + 1)
     return series
+
+
+def convert_to_dataset(series: Series) -> "xarray.Dataset":
+    """A reduction NAME with several elements has the further dimension NAME_element. "time" is a coordinate."""
+    import xarray
+    variables = {}
+    for name, values in series.items():
+        element_dimension = f"{name}_element"
+        while element_dimension in series:
+            element_dimension += "_"
+        variables[name] = (("step", element_dimension)[:values.ndim], values)
+    dataset = xarray.Dataset(variables)
+    return dataset.set_coords("time") if "time" in series else dataset

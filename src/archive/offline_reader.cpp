@@ -1,6 +1,7 @@
 #include "archive/offline_reader.h"
 
 #include <algorithm>
+#include <atomic>
 #include <limits>
 #include <mutex>
 #include <numeric>
@@ -8,14 +9,15 @@
 #include <thread>
 
 #include "archive/archive_format.h"
-#include "base/parallel.h"
+#include "archive/record_prefetcher.h"
 #include "consensus/disk_label.h"
+#include "platform/directory.h"
 #include "storage/record_tally.h"
 
 namespace nudge {
 namespace {
 
-/// For a smaller step, starting a thread per disk costs more than it saves.
+/// For a smaller step, starting threads costs more than it saves.
 constexpr std::uint64_t kMinParallelBytes = 1 << 20;
 
 std::optional<PatchRecord> read_record_blocking(const StepCatalog& catalog, PatchId patch,
@@ -26,14 +28,15 @@ std::optional<PatchRecord> read_record_blocking(const StepCatalog& catalog, Patc
   return result;
 }
 
+PatchId get_listed_patch(const ListedRecord& record) { return record.summary.patch; }
+
 /// The records that any of `catalogs` lists, each patch once, in patch order.
 std::vector<ListedRecord> merge_listings(const std::vector<CatalogPointer>& catalogs) {
   std::vector<ListedRecord> records;
   for (const CatalogPointer& catalog : catalogs)
     std::ranges::copy(catalog->list_records(), std::back_inserter(records));
-  const auto get_patch = [](const ListedRecord& record) { return record.summary.patch; };
-  std::ranges::stable_sort(records, {}, get_patch);
-  records.erase(std::ranges::unique(records, {}, get_patch).begin(), records.end());
+  std::ranges::stable_sort(records, {}, get_listed_patch);
+  records.erase(std::ranges::unique(records, {}, get_listed_patch).begin(), records.end());
   return records;
 }
 
@@ -41,6 +44,25 @@ bool matches_commit(const std::vector<ListedRecord>& records, const CommitRecord
   RecordTally tally;
   for (const ListedRecord& record : records) tally.add_record(record);
   return tally.matches_commit(commit);
+}
+
+struct RecordCopy {
+  std::size_t source_index = 0;
+  RecordSummary summary;
+  bool is_intact = false;
+};
+
+/// Sets `is_intact` of each copy. `catalogs` is indexed by source.
+void read_copies(const std::vector<CatalogPointer>& catalogs, std::span<RecordCopy> copies, ThreadTeam& threads) {
+  constexpr std::size_t kMaxJobCount = 1024;
+  const std::size_t job_count = std::min(copies.size(), kMaxJobCount);
+  threads.run_loop(job_count, [&](std::size_t job) {
+    const OpenFileScope open_file;
+    for (std::size_t index = copies.size() * job / job_count; index < copies.size() * (job + 1) / job_count; ++index) {
+      RecordCopy& copy = copies[index];
+      copy.is_intact = read_record_blocking(*catalogs[copy.source_index], copy.summary.patch).has_value();
+    }
+  });
 }
 
 /// The distinct disks that hold something. Each is named by the index of its first source.
@@ -155,19 +177,34 @@ class OfflineReader::Source {
   }
   [[nodiscard]] bool has_archived_step(Step step) const { return std::ranges::binary_search(archived_steps_, step); }
 
-  /// True if the step is in segments without any corrupt or missing batch, so that its records need no reading. Each
-  /// segment is read once and in order, however many steps refer to its chunks.
-  [[nodiscard]] bool verify_segments(Step step) {
-    if (has_archived_step(step)) return false;
-    for (const IndexedBatch& batch : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
-      const auto [entry, is_new] = is_intact_by_segment_.try_emplace(batch.segment_index);
-      if (is_new) entry->second = is_segment_intact(segments_[batch.segment_index]);
-      if (!entry->second) return false;
+  /// Appends the checks of the batches of each segment that has records of `step` and is not verified yet. They may run
+  /// concurrently.
+  void append_segment_checks(Step step, std::vector<std::function<void()>>& checks) {
+    if (has_archived_step(step)) return;
+    for (const IndexedBatch& indexed : std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step)) {
+      const SegmentIndex& segment = segments_[indexed.segment_index];
+      const auto [entry, is_new] = is_intact_by_segment_.try_emplace(indexed.segment_index);
+      if (!is_new) continue;
+      std::atomic<bool>& is_intact = entry->second;
+      is_intact = covers_extent(segment.get_intact_extents(), {0, segment.get_batches().back().get_end_offset()});
+      for (const BatchLocation& batch : segment.get_batches()) {
+        checks.emplace_back([this, &segment, &batch, &is_intact] {
+          if (is_intact && !verify_batch(disk_, segment, batch)) is_intact = false;
+        });
+      }
     }
-    return true;
+  }
+  /// True if those checks have found no corrupt or missing batch, so that the records of `step` need no reading.
+  [[nodiscard]] bool has_intact_segments(Step step) const {
+    const auto is_intact = [this](const IndexedBatch& batch) {
+      const auto entry = is_intact_by_segment_.find(batch.segment_index);
+      return entry != is_intact_by_segment_.end() && entry->second;
+    };
+    return !has_archived_step(step) &&
+           std::ranges::all_of(std::ranges::equal_range(batches_, step, {}, &IndexedBatch::get_step), is_intact);
   }
 
-  [[nodiscard]] std::uint64_t take_corruption_count() { return std::exchange(corruption_count_, 0); }
+  [[nodiscard]] std::uint64_t take_corruption_count() { return corruption_count_.exchange(0); }
 
  private:
   struct IndexedBatch {
@@ -197,23 +234,17 @@ class OfflineReader::Source {
     return true;
   }
 
-  [[nodiscard]] bool is_segment_intact(const SegmentIndex& segment) const {
-    return covers_extent(segment.get_intact_extents(), {0, segment.get_batches().back().get_end_offset()}) &&
-           std::ranges::all_of(segment.get_batches(),
-                               [&](const BatchLocation& batch) { return verify_batch(disk_, segment, batch); });
-  }
-
   Disk& disk_;
   std::vector<Step> archived_steps_;
   std::vector<FileInfo> segment_files_;
   std::vector<FileInfo> unindexed_files_;
   std::vector<SegmentIndex> segments_;
-  std::map<std::size_t, bool> is_intact_by_segment_;
+  std::map<std::size_t, std::atomic<bool>> is_intact_by_segment_;
   std::vector<IndexedBatch> batches_;  ///< By step.
-  std::uint64_t corruption_count_ = 0;
+  std::atomic<std::uint64_t> corruption_count_ = 0;
 };
 
-OfflineReader::OfflineReader(const std::vector<Disk*>& disks) {
+OfflineReader::OfflineReader(const std::vector<Disk*>& disks, std::size_t thread_count) : thread_count_(thread_count) {
   for (Disk* disk : disks) sources_.push_back(std::make_unique<Source>(*disk));
 }
 
@@ -260,48 +291,70 @@ OfflineStep OfflineReader::load_step(Step step, const PatchRange& range) {
 
 void OfflineReader::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                               const RecordSelection& selection) {
-  OfflineStep step = open_step(commit, kAllPatches);
+  const OfflineStep step = open_step(commit, kAllPatches);
   const std::vector<ListedRecord> listing = step.list_records();
   check_listing(listing, commit);
 
+  std::vector<ListedRecord> selected = listing;
+  selection.select_entries(selected, get_listed_patch);
+  RecordPrefetcher prefetcher(
+      selected, [&](const RecordSummary& summary) { return step.read_record(summary, selection.blocks); },
+      thread_count_);
+  std::optional<OfflineStep> complete_step;  // From all segments, once a record is not in the likely ones.
   std::vector<PatchId> corrupt_patches;
-  for (const ListedRecord& listed : listing) {
-    if (!selection.includes_patch(listed.summary.patch)) continue;
-    std::optional<PatchRecord> record = step.read_record(listed.summary, selection.blocks);
-    if (!record && index_all_segments()) {
-      step = load_step(commit.step, kAllPatches);
-      record = step.read_record(listed.summary, selection.blocks);
-    }
+  for (const ListedRecord& listed : selected) {
+    std::optional<PatchRecord> record = prefetcher.take_record();
+    if (!record && !complete_step && index_all_segments()) complete_step = load_step(commit.step, kAllPatches);
+    if (!record && complete_step) record = complete_step->read_record(listed.summary, selection.blocks);
     if (!record) corrupt_patches.push_back(listed.summary.patch);
     if (corrupt_patches.empty()) consume_record(*record);
   }
   if (!corrupt_patches.empty()) throw Error(describe_loss(commit, list_summaries(listing), corrupt_patches));
 }
 
-StepVerification OfflineReader::verify_step(const CommitRecord& commit) {
+void OfflineReader::verify_segments(Step step, ThreadTeam& threads) {
+  std::vector<std::function<void()>> checks;
+  for (const auto& source : sources_) source->append_segment_checks(step, checks);
+  threads.run_loop(checks.size(), [&](std::size_t index) { checks[index](); });
+}
+
+StepVerification OfflineReader::verify_step(const CommitRecord& commit, const Shard& shard) {
   index_all_segments();
+  ThreadTeam threads(std::clamp<std::size_t>(commit.size_bytes / kMinParallelBytes, 1, thread_count_));
   std::vector<CatalogPointer> catalogs(sources_.size());
-  std::vector<std::vector<Hash128>> intact_hashes(sources_.size());
-  const std::size_t thread_count = commit.size_bytes < kMinParallelBytes ? 1 : std::thread::hardware_concurrency();
-  run_in_parallel(thread_count, sources_.size(), [&](std::size_t index) {
+  threads.run_loop(sources_.size(), [&](std::size_t index) {
     static_cast<void>(sources_[index]->take_corruption_count());
-    const CatalogPointer& catalog = catalogs[index] = sources_[index]->load_catalog(commit.step);
-    const bool is_intact = sources_[index]->verify_segments(commit.step);
-    for (const auto& [summary, size_bytes] : catalog->list_records()) {
-      if (is_intact || read_record_blocking(*catalog, summary.patch)) intact_hashes[index].push_back(summary.hash);
-    }
+    catalogs[index] = sources_[index]->load_catalog(commit.step);
   });
+  const std::vector<ListedRecord> listing = merge_listings(catalogs);
+  std::vector<ListedRecord> selected = listing;
+  RecordSelection{.shard = shard}.select_entries(selected, get_listed_patch);
+  if (shard.count == 1) verify_segments(commit.step, threads);
+
   if (disk_indices_.empty()) disk_indices_ = identify_disks();
   absl::flat_hash_map<Hash128, HolderSet> holders;  // By record hash.
-  StepVerification verification{.min_copies = std::numeric_limits<std::uint32_t>::max()};
+  std::vector<RecordCopy> unread_copies;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
-    for (const Hash128& hash : intact_hashes[index]) holders[hash].add_holder(disk_indices_[index]);
-    verification.corrupt_copy_count += sources_[index]->take_corruption_count();
+    const bool is_intact = sources_[index]->has_intact_segments(commit.step);
+    for (const auto& [summary, size_bytes] : catalogs[index]->list_records()) {
+      if (is_intact) {
+        holders[summary.hash].add_holder(disk_indices_[index]);
+      } else if (std::ranges::binary_search(selected, summary.patch, {}, get_listed_patch)) {
+        unread_copies.push_back({index, summary});
+      }
+    }
+  }
+  read_copies(catalogs, unread_copies, threads);
+  for (const RecordCopy& copy : unread_copies) {
+    if (copy.is_intact) holders[copy.summary.hash].add_holder(disk_indices_[copy.source_index]);
   }
 
-  const std::vector<ListedRecord> listing = merge_listings(catalogs);
+  // An empty shard has no record with too few copies.
+  StepVerification verification{.min_copies = selected.empty() ? std::uint32_t{kReplicaCount}
+                                                               : std::numeric_limits<std::uint32_t>::max()};
+  for (const auto& source : sources_) verification.corrupt_copy_count += source->take_corruption_count();
   std::vector<PatchId> corrupt_patches;
-  for (const ListedRecord& listed : listing) {
+  for (const ListedRecord& listed : selected) {
     const std::uint32_t copy_count = holders[listed.summary.hash].get_copy_count();
     verification.min_copies = std::min(verification.min_copies, copy_count);
     if (copy_count == 0) corrupt_patches.push_back(listed.summary.patch);

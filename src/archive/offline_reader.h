@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/parallel.h"
 #include "storage/repair_plan.h"
 #include "storage/step_catalog.h"
 
@@ -46,19 +47,20 @@ void check_listing(const std::vector<ListedRecord>& records, const CommitRecord&
 /// missed: read a running cluster with ClusterReader. Ask Retention first whether a step is saved.
 class OfflineReader {
  public:
-  /// Lists the segment files. The methods throw Error if those have a newer format.
-  explicit OfflineReader(const std::vector<Disk*>& disks);
+  /// Lists the segment files. The methods throw Error if those have a newer format. With a `thread_count` above 1,
+  /// each disk must allow concurrent reads.
+  explicit OfflineReader(const std::vector<Disk*>& disks, std::size_t thread_count = 1);
   OfflineReader(OfflineReader&&) noexcept;
   ~OfflineReader();
 
-  /// Passes the verified records of the step in patch order, with all chunk data. Holds one record or a few MiB at a
-  /// time. Throws Error, naming what is lost, if the intact records do not match `commit`.
+  /// Passes the verified records of the step in patch order, with all chunk data. See RecordPrefetcher for the
+  /// memory. Throws Error, naming what is lost, if the intact records do not match `commit`.
   void read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                  const RecordSelection& selection = {});
   /// Skips the parts of an archive that have no patch of `range`.
   [[nodiscard]] OfflineStep open_step(const CommitRecord& commit, const PatchRange& range);
-  /// Reads every copy of the step.
-  [[nodiscard]] StepVerification verify_step(const CommitRecord& commit);
+  /// Reads every copy of the records in `shard`, and checks the listing of the whole step.
+  [[nodiscard]] StepVerification verify_step(const CommitRecord& commit, const Shard& shard = {});
   /// As StepVerification::min_copies, from the checksummed listings alone, without reading any chunk.
   [[nodiscard]] std::uint32_t count_listed_copies(const CommitRecord& commit);
   /// The records of `step` whose chunks are intact on disks[disk_index], in patch order, each patch once.
@@ -76,11 +78,15 @@ class OfflineReader {
   bool index_all_segments();
   /// For each source, the index of the first one with its disk id.
   [[nodiscard]] std::vector<std::uint32_t> identify_disks() const;
+  /// Reads the segments with records of `step` that are not verified yet. Each is read once, however many steps refer
+  /// to its chunks.
+  void verify_segments(Step step, ThreadTeam& threads);
   /// The corrupt record copies of `step` in the batches of which some disk has an intact copy.
   [[nodiscard]] std::uint64_t count_repairable_corruption(Step step);
   [[nodiscard]] OfflineStep load_step(Step step, const PatchRange& range);
   [[nodiscard]] std::map<Step, BatchTally> tally_batches() const;
 
+  std::size_t thread_count_;
   std::vector<std::unique_ptr<Source>> sources_;
   std::vector<std::uint32_t> disk_indices_;  ///< From identify_disks. Empty until copies are counted.
   std::optional<std::map<Step, BatchTally>> batch_tallies_;

@@ -1,6 +1,8 @@
 #include "cli/commands.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <charconv>
 #include <cstdio>
@@ -190,17 +192,32 @@ void add_source_options(CLI::App& command, SourceOptions& options) {
       ->needs(directories);
 }
 
+void add_shard_option(CLI::App& command, Shard& shard) {
+  command.add_option("--shard", "I/N: only part I, from 0, of N equal parts of the patches")
+      ->expected(1)
+      ->each([&shard](const std::string& text) {
+        const std::vector<std::string> numbers = absl::StrSplit(text, '/');
+        if (numbers.size() != 2 || !absl::SimpleAtoi(numbers[0], &shard.index) ||
+            !absl::SimpleAtoi(numbers[1], &shard.count) || shard.index >= shard.count) {
+          throw CLI::ValidationError(text + " is not I/N with I from 0 to N - 1, such as 0/4");
+        }
+      });
+}
+
 CLI::Option* add_export_options(CLI::App& command, ExportTarget& target) {
   command
       .add_option("--format", target.format,
-                  "raw: a file of the stored bytes, in patch order; plotfile: a directory for ParaView, VisIt and yt")
-      ->check(CLI::IsMember({"raw", kPlotfileFormat}));
+                  "raw: a file of the stored bytes, in patch order; plotfile: a directory for ParaView, VisIt and yt; "
+                  "netcdf: arrays of one level, for xarray")
+      ->check(CLI::IsMember({kRawFormat, kPlotfileFormat, kNetcdfFormat}));
   CLI::Option* output = command.add_option("--output", target.path, "The file or directory to write");
   command.add_option("--box", target.box, "Only the patches that overlap X0,Y0,X1,Y1 or X0,Y0,Z0,X1,Y1,Z1")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->needs(output);
-  command.add_option("--level", target.level, "raw: only the patches of this level; plotfile: no finer level")
+  command
+      .add_option("--level", target.level,
+                  "raw: only the patches of this level; plotfile: no finer level; netcdf: the resolution")
       ->check(require_integer(0, mesh::kMaxLevel))
       ->needs(output);
   command.add_option("--field", target.field_names, "Only this field; may be repeated")

@@ -54,6 +54,7 @@ void add_run_options(CLI::App& command, RunOptions& options);
 void add_cluster_options(CLI::App& command, ClusterLocation& location);
 /// --from and --from-step.
 void add_source_options(CLI::App& command, SourceOptions& options);
+void add_shard_option(CLI::App& command, Shard& shard);
 /// Adds --format, --box, --level, --field and --output, and returns the last.
 CLI::Option* add_export_options(CLI::App& command, ExportTarget& target);
 void add_process_options(CLI::App& command, ProcessOptions& options);

@@ -1,9 +1,9 @@
-// `export`: writes one saved step to a file or a plotfile directory.
+// `export`: writes one step to a file or a plotfile directory.
 #include "cli/commands.h"
-#include "client/cluster.h"
 #include "consensus/run_origin.h"
 #include "invocation/output.h"
-#include "stored_run/step_export.h"
+#include "platform/process_tuning.h"
+#include "stored_run/step_recomputation.h"
 
 namespace nudge {
 namespace {
@@ -12,7 +12,9 @@ struct ExportOptions {
   ClusterLocation location;
   std::uint64_t step = 0;
   ExportTarget target;
-  std::filesystem::path workload_path;
+  WorkloadOptions workload;
+  bool may_recompute = false;
+  std::size_t thread_count = count_allowed_cores();
 };
 
 void bind_options(CLI::App& command, ExportOptions& options) {
@@ -20,38 +22,35 @@ void bind_options(CLI::App& command, ExportOptions& options) {
   command.add_option("--step", options.step, "The step to export; 0 is the initial state")
       ->required()
       ->check(require_integer(0));
-  command.add_option("--workload", options.workload_path, "The run's input file, from which step 0 is computed");
+  CLI::Option* recompute = command.add_flag("--recompute", options.may_recompute,
+                                            "If the step is not saved, compute it from the newest earlier one");
+  command.add_option("--workload", options.workload.path, "The run's input file, for step 0 and --recompute");
+  add_override_option(command, options.workload.overrides);
+  command.add_option("--threads", options.thread_count, "Threads of --recompute; by default one per core")
+      ->check(require_integer(1, 1024))
+      ->needs(recompute);
   add_export_options(command, options.target)->required();
-}
-
-/// Throws Error unless this program and input are those of the run.
-Workload load_run_workload(const std::filesystem::path& path, const RunIdentity& identity, const Variables& variables,
-                           const ApplicationFactory& create_application) {
-  try {
-    Workload workload = load_workload({.path = path}, find_scale(identity).value_or(1), create_application);
-    std::string difference =
-        describe_identity_difference(identity, build_run_identity(*workload.application, workload.scale));
-    if (difference.empty()) difference = describe_input_file_difference(identity, variables);
-    if (!difference.empty()) throw Error(difference);
-    return workload;
-  } catch (const Error& error) {
-    throw_error("step 0 is computed again, so it needs the run's own program, and its input file as --workload: {}",
-                error.what());
-  }
+  add_shard_option(command, options.target.shard);
 }
 
 ExitCode execute_export(const ExportOptions& options, const ApplicationFactory& create_application) {
   redirect_application_output();
+  retain_freed_memory();
   Cluster cluster(options.location);
   const Step step{options.step};
-  const auto read_records = [&](const RecordConsumer& consume_record, const RecordSelection& selection) {
-    if (step != Step{}) return cluster.read_step(step, consume_record, selection);
+  std::optional<Workload> workload;
+  if (step == Step{}) {
     if (const std::optional<RunOrigin> origin = find_run_origin(cluster.get_variables())) {
       throw_error("the run has no step 0, as it started from {}", describe_run_origin(origin));
     }
-    const Workload workload = load_run_workload(options.workload_path, cluster.get_run_identity(),
-                                                cluster.get_variables(), create_application);
-    create_initial_records(*workload.application, consume_record, selection);
+    workload = load_run_workload(cluster, options.workload, create_application, "step 0 is computed again, so it");
+  } else if (options.may_recompute) {
+    workload = load_run_workload(cluster, options.workload, create_application, "--recompute");
+  }
+  const auto read_records = [&](const RecordConsumer& consume_record, const RecordSelection& selection) {
+    if (!workload) return cluster.read_step(step, consume_record, selection);
+    if (step == Step{}) return create_initial_records(*workload->application, consume_record, selection);
+    read_or_recompute_step(cluster, *workload, step, options.thread_count, consume_record, selection);
   };
   export_step(
       options.target, step, [&] { return cluster.get_run_identity(); }, read_records);
@@ -61,7 +60,7 @@ ExitCode execute_export(const ExportOptions& options, const ApplicationFactory& 
 }  // namespace
 
 void add_export_command(CommandLine& command_line) {
-  command_line.add_command("export", "Write a saved step to a file", bind_options, execute_export);
+  command_line.add_command("export", "Write a step to a file", bind_options, execute_export);
 }
 
 }  // namespace nudge

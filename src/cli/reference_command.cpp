@@ -1,4 +1,5 @@
 // `reference`: computes the run in this process, without scheduler, transport or storage.
+#include <absl/strings/str_replace.h>
 #include <sys/resource.h>
 
 #include "base/history_gap.h"
@@ -6,6 +7,7 @@
 #include "invocation/output.h"
 #include "platform/process_tuning.h"
 #include "reference/reference.h"
+#include "stored_run/series_table.h"
 #include "stored_run/source_options.h"
 #include "stored_run/step_export.h"
 #include "supervisor/crash_report.h"
@@ -14,13 +16,27 @@
 namespace nudge {
 namespace {
 
+constexpr const char* kStepPlaceholder = "{step}";
+
 struct ReferenceCommandOptions {
   WorkloadOptions workload;
   SourceOptions source;
   std::size_t thread_count = 1;
   bool check_determinism = false;
-  std::uint64_t export_step = 0;
+  std::vector<std::uint64_t> export_steps;
+  std::uint64_t export_period = 0;
   ExportTarget export_target;
+  std::filesystem::path series_path;
+
+  [[nodiscard]] bool is_exported(Step step) const {
+    return std::ranges::count(export_steps, step.value) > 0 ||
+           (export_period > 0 && step != Step{} && step.value % export_period == 0);
+  }
+  [[nodiscard]] ExportTarget get_target(Step step) const {
+    ExportTarget target = export_target;
+    target.path = absl::StrReplaceAll(target.path.string(), {{kStepPlaceholder, fmt::format("{:06}", step.value)}});
+    return target;
+  }
 };
 
 void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
@@ -31,9 +47,56 @@ void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
   command.add_flag("--check", options.check_determinism,
                    "Repeat each call, and name one that is nondeterministic or writes to an input");
   CLI::Option* output = add_export_options(command, options.export_target);
-  output->needs(command.add_option("--export-step", options.export_step, "Write this step as `export` does")
-                    ->check(require_integer(0))
-                    ->needs(output));
+  command.add_option("--export-step", options.export_steps, "Write these steps, separated by commas, as `export` does")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(require_integer(0))
+      ->needs(output);
+  command.add_option("--export-every", options.export_period, "Write every Mth step")
+      ->check(require_integer(1))
+      ->needs(output);
+  command.add_option("--series", options.series_path, "Write the CSV file of `series`");
+  command.parse_complete_callback([&options] {
+    const std::string path = options.export_target.path;
+    const bool has_several_steps = options.export_period > 0 || options.export_steps.size() > 1;
+    if (!path.empty() && !has_several_steps && options.export_steps.empty()) {
+      throw CLI::RequiresError("--output", "--export-step or --export-every");
+    }
+    if (has_several_steps && path.find(kStepPlaceholder) == std::string::npos) {
+      throw CLI::ValidationError("--output", path + " is one name for several steps; put {step} in it");
+    }
+  });
+}
+
+/// Throws Error if the run does not commit a step to export, or if an output cannot be written.
+void check_outputs(const ReferenceCommandOptions& options, const Workload& workload, const SourceRun* source) {
+  const std::uint64_t commit_interval = options.workload.commit_interval;
+  for (const std::uint64_t step : options.export_steps) {
+    if (source != nullptr && Step{step} <= source->get_origin().step) {
+      throw_error("--export-step {} is not after {}; use `export` on the source", step,
+                  describe_run_origin(source->get_origin()));
+    }
+    if (Step{step} > workload.final_step || !is_commit_step({step}, commit_interval, workload.final_step)) {
+      throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}", step,
+                  workload.final_step, commit_interval);
+    }
+    check_export_target(options.get_target({step}));
+  }
+  if (const std::uint64_t period = options.export_period; period > 0) {
+    const std::uint64_t first_step = ((source != nullptr ? source->get_origin().step.value : 0) / period + 1) * period;
+    if (period % commit_interval != 0) {
+      throw_error("--export-every {} is not a multiple of --commit-interval {}", period, commit_interval);
+    }
+    if (first_step > workload.final_step.value) {
+      throw_error("--export-every {} selects no step of a run that ends at step {}", period, workload.final_step);
+    }
+    check_export_target(options.get_target({first_step}));
+  }
+  if (std::error_code error; std::filesystem::equivalent(options.series_path, options.workload.path, error)) {
+    throw_error("--series would overwrite the input file {}", options.workload.path.string());
+  }
+  check_output_path(options.series_path);
+  check_output_path(options.workload.report_path);
 }
 
 void write_report(const ReferenceCommandOptions& options, RunTotals totals) {
@@ -44,49 +107,34 @@ void write_report(const ReferenceCommandOptions& options, RunTotals totals) {
   write_report_file(options.workload.report_path, totals);
 }
 
-/// Prints the digests up to the origin, as `run` does.
-ReferenceStart load_reference_start(SourceRun& source) {
-  ReferenceStart start{source.get_origin().step};
-  for (const RecordSummary& record : source.list_all_records()) {
-    start.patches.push_back(source.convert_record(source.read_record(record.patch)));
-  }
-  source.read_commits(Step{1}, [&](const CommitRecord& commit) {
-    if (!is_history_gap(commit)) print_step_line(commit.step, format_hex(commit.digest));
-    std::ranges::copy_if(commit.reductions, std::back_inserter(start.reductions), [&](const ReductionResult& result) {
-      return result.key.step + kMaxReductionLag > start.step;
-    });
-    return true;
-  });
-  return start;
-}
-
 ExitCode execute_reference(const ReferenceCommandOptions& arguments, const ApplicationFactory& create_application) {
   redirect_application_output();
   ReferenceCommandOptions options = arguments;
   const std::unique_ptr<SourceRun> source = options.source.directories.empty()
                                                 ? nullptr
                                                 : open_source_run(options.source, options.workload, create_application);
-  if (source && !options.export_target.path.empty() && Step{options.export_step} <= source->get_origin().step) {
-    throw_error("--export-step {} is not after {}; use `export` on the source", options.export_step,
-                describe_run_origin(source->get_origin()));
-  }
   const Workload workload = load_workload(options.workload, 1, create_application);
-  const Step exported_step{options.export_step};
-  if (exported_step > workload.final_step ||
-      !is_commit_step(exported_step, options.workload.commit_interval, workload.final_step)) {
-    throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}",
-                exported_step, workload.final_step, options.workload.commit_interval);
-  }
-  check_output_path(options.workload.report_path);
-  check_export_target(options.export_target);
+  check_outputs(options, workload, source.get());
 
   retain_freed_memory();
   const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload);
-  const auto get_identity = [&] { return build_run_identity(*workload.application, workload.scale); };
-  if (exported_step == Step{} && !options.export_target.path.empty()) {
-    export_step(options.export_target, exported_step, get_identity,
+  const std::function<RunIdentity()> get_identity = [&, identity = std::optional<RunIdentity>()]() mutable {
+    return identity ? *identity : identity.emplace(build_run_identity(*workload.application, workload.scale));
+  };
+  if (options.is_exported(Step{})) {
+    export_step(options.get_target(Step{}), Step{}, get_identity,
                 std::bind_front(create_initial_records, std::cref(*workload.application)));
   }
+  SeriesTable series;
+  const auto report_commit = [&](const CommitRecord& commit) {
+    if (!options.series_path.empty()) series.add_commit(commit);
+    if (!is_history_gap(commit)) print_step_line(commit.step, format_hex(commit.digest));
+  };
+  // The steps before a failure are the ones to inspect.
+  const auto write_series = [&] {
+    if (options.series_path.empty()) return;
+    write_text_file(options.series_path, series.format_csv(workload.application->get_configuration()));
+  };
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
   const auto on_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
@@ -94,24 +142,26 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
     if (totals.step_count > 0) totals.add_commit_gap(elapsed - totals.wall_time);
     totals.wall_time = elapsed;
     totals.add_commit(commit.step.value - commit.previous_step.value, commit.size_bytes, {});
-    if (commit.step == exported_step) {
-      const auto read_records = [&](const RecordConsumer& consume_record, const RecordSelection& selection) {
-        for (const PatchRecord& record : records) {
-          if (selection.includes_patch(record.patch)) consume_record(record);
-        }
-      };
-      export_step(options.export_target, exported_step, get_identity, read_records);
+    if (options.is_exported(commit.step)) {
+      export_step(options.get_target(commit.step), commit.step, get_identity,
+                  std::bind_front(pass_selected_records, std::cref(records)));
     }
-    print_step_line(commit.step, format_hex(commit.digest));
+    report_commit(commit);
   };
-  totals.work += run_reference(*workload.application,
-                               {.final_step = workload.final_step,
-                                .commit_interval = options.workload.commit_interval,
-                                .thread_count = options.thread_count,
-                                .check_determinism = options.check_determinism,
-                                .needs_records = [&](Step step) { return step == exported_step; },
-                                .on_step = on_step},
-                               source ? load_reference_start(*source) : ReferenceStart{});
+  try {
+    totals.work += run_reference(*workload.application,
+                                 {.final_step = workload.final_step,
+                                  .commit_interval = options.workload.commit_interval,
+                                  .thread_count = options.thread_count,
+                                  .check_determinism = options.check_determinism,
+                                  .needs_records = [&](Step step) { return options.is_exported(step); },
+                                  .on_step = on_step},
+                                 source ? source->load_reference_start(report_commit) : ReferenceStart{});
+  } catch (const Error&) {
+    write_series();
+    throw;
+  }
+  write_series();
   if (!options.workload.report_path.empty()) write_report(options, totals);
   return ExitCode::kFinished;
 }

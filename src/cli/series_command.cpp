@@ -1,16 +1,8 @@
 // `series`: the scalars and persistent reductions of every step as CSV. It reads only the commit history.
-#include <absl/strings/str_replace.h>
-#include <fmt/ranges.h>
-
-#include <ranges>
-#include <set>
-
-#include "base/history_gap.h"
 #include "cli/commands.h"
 #include "client/cluster.h"
 #include "invocation/output.h"
-#include "mesh/stored_layout.h"
-#include "platform/linux_process.h"
+#include "stored_run/series_table.h"
 
 namespace nudge {
 namespace {
@@ -23,14 +15,6 @@ struct SeriesOptions {
   std::uint64_t first_step = 1;
   std::uint64_t last_step = std::numeric_limits<std::uint64_t>::max();
   std::filesystem::path output_path;
-};
-
-/// Elements of the results of one round.
-struct SeriesColumns {
-  std::string name;
-  std::uint64_t round = 0;
-  std::uint64_t first_element = 0;
-  std::size_t element_count = 1;
 };
 
 void bind_options(CLI::App& command, SeriesOptions& options) {
@@ -46,115 +30,18 @@ void bind_options(CLI::App& command, SeriesOptions& options) {
   command.add_option("--output", options.output_path, "The CSV file; by default stdout");
 }
 
-struct SeriesRows {
-  std::vector<Step> steps;
-  std::vector<ReductionResult> results;  ///< In the order of their keys.
-};
-
-SeriesRows read_series_rows(Cluster& cluster, Step first_step, Step last_step) {
-  SeriesRows rows;
-  cluster.read_commits(first_step, [&](const CommitRecord& commit) {
-    if (is_history_gap(commit)) print_to_stderr("{}{}\n", kWarningPrefix, describe_history_gap(commit));
-    for (Step step = std::max(commit.previous_step + 1, first_step);
-         !is_history_gap(commit) && step <= std::min(commit.step, last_step); step = step + 1) {
-      rows.steps.push_back(step);
-    }
-    std::ranges::copy_if(commit.reductions, std::back_inserter(rows.results), [&](const ReductionResult& result) {
-      return first_step <= result.key.step && result.key.step <= last_step && result.values.size() > 0;
-    });
-    return commit.step < last_step;
-  });
-  return rows;
-}
-
-/// The scalars, then the reductions by round.
-std::vector<SeriesColumns> list_series(const mesh::Configuration& configuration,
-                                       const std::vector<ReductionResult>& results) {
-  std::map<std::uint64_t, SeriesColumns> scalars;
-  for (const auto& [name, index] : mesh::find_stored_indices(configuration, "amr.scalar.")) {
-    scalars[index] = {name, mesh::kScalarRound, index};
-  }
-  std::map<std::uint64_t, SeriesColumns> reductions;
-  for (const char* prefix : {"reduction.", "amr.reduction."}) {
-    for (const auto& [name, round] : mesh::find_stored_indices(configuration, prefix)) {
-      reductions[round] = {.name = name, .round = round, .element_count = results.empty() ? 1U : 0U};
-    }
-  }
-  for (const auto& [key, values] : results) {
-    if (key.round == mesh::kScalarRound && !scalars.empty()) continue;
-    if (!reductions.contains(key.round)) reductions[key.round] = {fmt::format("round_{}", key.round), key.round};
-    std::size_t& element_count = reductions[key.round].element_count;
-    element_count = std::max(element_count, values.size());
-  }
-  std::vector<SeriesColumns> series;
-  std::set<std::string> names{"step"};
-  for (auto* group : {&scalars, &reductions}) {
-    for (auto& [index, columns] : *group) {
-      if (columns.element_count == 0) continue;  // Its lifetime is kStep.
-      while (!names.insert(columns.name).second) columns.name += '_';
-      series.push_back(std::move(columns));
-    }
-  }
-  return series;
-}
-
-std::vector<SeriesColumns> select_series(const std::vector<SeriesColumns>& series,
-                                         const std::vector<std::string>& names) {
-  std::vector<SeriesColumns> selected;
-  for (const std::string& name : names) {
-    const auto match = std::ranges::find(series, name, &SeriesColumns::name);
-    if (match == series.end()) {
-      throw_error("these steps have no scalar or persistent reduction '{}'. They have: {}", name,
-                  fmt::join(std::views::transform(series, &SeriesColumns::name), ", "));
-    }
-    selected.push_back(*match);
-  }
-  return names.empty() ? series : selected;
-}
-
-std::string format_series_header(const std::vector<SeriesColumns>& series) {
-  std::string line = "step";
-  for (const SeriesColumns& columns : series) {
-    for (std::size_t index = 0; index < columns.element_count; ++index) {
-      const std::string name = columns.element_count == 1 ? columns.name : fmt::format("{}[{}]", columns.name, index);
-      const bool needs_quotes = name.find_first_of(",\"\r\n") != std::string::npos;
-      line += fmt::format(",{0}{1}{0}", needs_quotes ? "\"" : "", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
-    }
-  }
-  return line + '\n';
-}
-
-void append_series_row(const std::vector<SeriesColumns>& series, Step step,
-                       std::span<const ReductionResult> step_results, std::string& text) {
-  fmt::memory_buffer row;
-  fmt::format_to(std::back_inserter(row), "{}", step.value);
-  for (const auto& [name, round, first_element, element_count] : series) {
-    const auto result = std::ranges::find(step_results, round, [](const auto& other) { return other.key.round; });
-    for (std::size_t index = first_element; index < first_element + element_count; ++index) {
-      const bool has_value = result != step_results.end() && index < result->values.size();
-      fmt::format_to(std::back_inserter(row), ",{}",
-                     has_value ? result->values[index] : std::numeric_limits<double>::quiet_NaN());
-    }
-  }
-  text.append(row.data(), row.size()).push_back('\n');
-}
-
 ExitCode execute_series(const SeriesOptions& options, const ApplicationFactory& /*create_application*/) {
   if (options.first_step > options.last_step) {
     throw_error("--from {} is after --to {}", options.first_step, options.last_step);
   }
   check_output_path(options.output_path);
   Cluster cluster(options.location);
-  const auto [steps, results] = read_series_rows(cluster, {options.first_step}, {options.last_step});
-  const std::vector<SeriesColumns> series =
-      select_series(list_series(extract_configuration(cluster.get_run_identity()), results), options.names);
-  std::string text = format_series_header(series);
-  auto begin = results.begin();
-  for (const Step step : steps) {
-    const auto end = std::find_if(begin, results.end(), [&](const auto& result) { return result.key.step > step; });
-    append_series_row(series, step, {begin, end}, text);
-    begin = end;
-  }
+  SeriesTable table({options.first_step}, {options.last_step});
+  cluster.read_commits({options.first_step}, [&](const CommitRecord& commit) {
+    table.add_commit(commit);
+    return commit.step.value < options.last_step;
+  });
+  const std::string text = table.format_csv(extract_configuration(cluster.get_run_identity()), options.names);
   if (!options.output_path.empty()) {
     write_text_file(options.output_path, text);
   } else if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) == EOF) {

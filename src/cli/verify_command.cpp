@@ -7,6 +7,8 @@
 #include "cli/commands.h"
 #include "client/deletion_detector.h"
 #include "client/stored_cluster.h"
+#include "invocation/progress.h"
+#include "platform/process_tuning.h"
 
 namespace nudge {
 namespace {
@@ -14,12 +16,17 @@ namespace {
 struct VerifyOptions {
   std::vector<std::filesystem::path> directories;
   std::vector<std::filesystem::path> archive_directories;
+  Shard shard;
 };
 
 void bind_options(CLI::App& command, VerifyOptions& options) {
   command.add_option("--data-dir", options.directories, "Data directories");
   command.add_option("--archive", options.archive_directories, "An archive, which must hold every kept step");
-  command.require_option();
+  add_shard_option(command, options.shard);
+  command.parse_complete_callback([&options] {
+    if (options.directories.empty() && options.archive_directories.empty())
+      throw CLI::RequiredError("--data-dir or --archive");
+  });
 }
 
 /// Prints one line. With `has_failed_read`, a copy that counts as corrupt or lost may be intact.
@@ -36,9 +43,9 @@ void print_verification(Step step, const char* location, const StepVerification&
 
 /// The copies of one committed step. A result is absent if the step is not saved in that location.
 struct CommitVerification {
-  CommitVerification(StoredCluster& stored, const CommitRecord& commit)
-      : on_nodes(stored.verify_on_nodes(commit)),
-        in_archive(stored.verify_in_archive(commit)),
+  CommitVerification(StoredCluster& stored, const CommitRecord& commit, const Shard& shard)
+      : on_nodes(stored.verify_on_nodes(commit, shard)),
+        in_archive(stored.verify_in_archive(commit, shard)),
         read_error(stored.get_read_error()) {}
 
   [[nodiscard]] bool is_intact() const {
@@ -55,12 +62,12 @@ using VerifiedCommits = std::vector<std::pair<CommitRecord, CommitVerification>>
 
 /// Verifies the damaged steps again, in the current files, until no concurrent `prune` can have caused the damage.
 void confirm_damage(const std::vector<std::filesystem::path>& directories, DeletionDetector detector,
-                    VerifiedCommits& results) {
+                    const Shard& shard, VerifiedCommits& results) {
   const auto is_intact = [](const auto& entry) { return entry.second.is_intact(); };
   while (!std::ranges::all_of(results, is_intact) && detector.needs_reread()) {
     StoredCluster current(directories);
     for (auto& [commit, result] : results) {
-      if (!result.is_intact() && commit.step <= current.get_run().committed_step) result = {current, commit};
+      if (!result.is_intact() && commit.step <= current.get_run().committed_step) result = {current, commit, shard};
     }
   }
 }
@@ -105,6 +112,7 @@ std::string describe_repair(const std::set<Step>& damaged_steps, const std::set<
 }
 
 ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& /*create_application*/) {
+  retain_freed_memory();
   std::vector<std::filesystem::path> directories = options.directories;
   std::ranges::copy(options.archive_directories, std::back_inserter(directories));
   DeletionDetector detector(directories);
@@ -136,12 +144,16 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
   };
   VerifiedCommits deferred_results;  // From the first damaged step on.
   const auto report_deferred_results = [&] {
-    confirm_damage(directories, detector, deferred_results);
+    confirm_damage(directories, detector, options.shard, deferred_results);
     for (const auto& [commit, result] : std::exchange(deferred_results, {})) report_commit(commit, result);
   };
   Step next_step{1};
+  ProgressDisplay progress;
   const auto verify_commit = [&](const CommitRecord& commit) {
-    const CommitVerification result(stored, commit);
+    progress.show_terminal_line(
+        [&] { return fmt::format("verifying step {} of {}", commit.step, stored.get_run().committed_step); });
+    const CommitVerification result(stored, commit, options.shard);
+    if (result.on_nodes || result.in_archive || is_history_gap(commit)) progress.erase_line();
     if (deferred_results.empty() && result.is_intact()) {
       report_commit(commit, result);
     } else {
@@ -155,6 +167,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
     try {
       stored.read_commits(next_step, verify_commit);
     } catch (const Error& error) {
+      progress.erase_line();
       report_deferred_results();
       // A damaged manifest holds the commits up to its own step only.
       const auto damaged_step = std::ranges::lower_bound(stored.get_archived_steps(), next_step);
@@ -165,6 +178,7 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
       next_step = *damaged_step + 1;
     }
   }
+  progress.erase_line();
   report_deferred_results();
   const std::size_t saved_count = saved_steps.size();
   if (!damaged_steps.empty() && !read_error.empty()) {
@@ -183,7 +197,9 @@ ExitCode execute_verify(const VerifyOptions& options, const ApplicationFactory& 
   if (!corrupt_files.empty()) {
     throw_error("all {} saved steps are intact, but {} control files are corrupt", saved_count, corrupt_files.size());
   }
-  fmt::print("all {} saved steps are intact; the last committed step is {}\n", saved_count,
+  const auto [shard_index, shard_count] = options.shard;
+  fmt::print("all {} saved steps are intact{}; the last committed step is {}\n", saved_count,
+             shard_count == 1 ? "" : fmt::format(" in shard {}/{}", shard_index, shard_count),
              stored.get_run().committed_step);
   return ExitCode::kFinished;
 }

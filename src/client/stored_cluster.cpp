@@ -1,6 +1,7 @@
 #include "client/stored_cluster.h"
 
 #include <algorithm>
+#include <mutex>
 #include <ranges>
 #include <set>
 
@@ -16,6 +17,7 @@
 #include "consensus/prune_marks.h"
 #include "consensus/stored_settings.h"
 #include "platform/linux_disk.h"
+#include "platform/process_tuning.h"
 #include "repair/auditor.h"
 
 namespace nudge {
@@ -25,7 +27,7 @@ namespace {
 constexpr std::size_t kMaxStatusPartCount = 64;
 
 OfflineReader& open_reader(std::optional<OfflineReader>& reader, const std::vector<Disk*>& disks) {
-  return reader ? *reader : reader.emplace(disks);
+  return reader ? *reader : reader.emplace(disks, count_allowed_cores());
 }
 
 /// Its segment files are not copies on nodes.
@@ -135,6 +137,8 @@ StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& ide
 void StoredCluster::add_directory(const std::filesystem::path& directory) {
   Disk& disk =
       *disks_.emplace_back(open_directory_read_only(directory, [read_error = read_error_](const std::string& message) {
+        static std::mutex mutex;
+        const std::lock_guard lock(mutex);
         if (read_error->empty()) *read_error = message;
       }));
   if (std::vector<Step> steps = list_archived_steps(disk); !steps.empty()) {
@@ -346,22 +350,22 @@ StoredCopyCount StoredCluster::count_listed_copies() {
   return count;
 }
 
-std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit) {
+std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit, const Shard& shard) {
   if (!is_saved_on_nodes(commit.step)) return std::nullopt;
-  StepVerification result = open_reader(node_reader_, node_disks_).verify_step(commit);
+  StepVerification result = open_reader(node_reader_, node_disks_).verify_step(commit, shard);
   result.min_copies = count_commit_copies(commit.step, result.min_copies);
   if (result.min_copies == 0 && result.loss.empty()) result.loss = "only the archive has its commit record";
   return result;
 }
 
-std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRecord& commit) {
+std::optional<StepVerification> StoredCluster::verify_in_archive(const CommitRecord& commit, const Shard& shard) {
   if (!is_archived(commit.step)) return std::nullopt;
   try {
     static_cast<void>(read_manifest(*archive_, commit.step));
   } catch (const Error& error) {
     return StepVerification{.loss = error.what()};
   }
-  return open_reader(archive_reader_, {archive_}).verify_step(commit);
+  return open_reader(archive_reader_, {archive_}).verify_step(commit, shard);
 }
 
 std::vector<Step> StoredCluster::list_unpruned_archived_steps() const {

@@ -68,9 +68,9 @@ class StoredCluster {
   /// Of all steps saved on the nodes' disks, and of the last step if only the archive has it. Reads no chunk.
   [[nodiscard]] StoredCopyCount count_copies();
   /// Reads every copy on the nodes' disks. Nothing if the step is not saved there.
-  [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit);
+  [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit, const Shard& shard = {});
   /// Nothing if the step is not archived.
-  [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit);
+  [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit, const Shard& shard = {});
   /// The newest commit on the nodes' disks. Zero for an archive alone.
   [[nodiscard]] Step get_node_step() const { return node_step_; }
   /// Those with a manifest, including the pruned ones.

@@ -1,9 +1,11 @@
 #include "invocation/output.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 #include <optional>
 #include <random>
@@ -18,6 +20,8 @@ namespace {
 
 /// Linux follows at most this many links in a path.
 constexpr int kMaxLinkCount = 40;
+
+constexpr std::uint64_t kMaxPendingOutputBytes = 256 << 10;
 
 /// What was stdout when the process started.
 int result_descriptor = STDOUT_FILENO;
@@ -66,28 +70,58 @@ OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
   }
   // Opening a descriptor's path again would truncate its file, and lose its offset.
   const std::optional<int> descriptor = find_named_descriptor(path_);
-  stream_ = descriptor ? fdopen(fcntl(*descriptor, F_DUPFD_CLOEXEC, 0), "w")
-                       : std::fopen((partial_path_.empty() ? path_ : partial_path_).c_str(), "we");
-  check_success(stream_ != nullptr);
+  descriptor_ = descriptor ? fcntl(*descriptor, F_DUPFD_CLOEXEC, 0)
+                           : open((partial_path_.empty() ? path_ : partial_path_).c_str(),
+                                  O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  check_success(descriptor_ >= 0);
 }
 
 OutputFile::~OutputFile() {
-  if (stream_ != nullptr) std::fclose(stream_);
+  try {
+    // The reader of a pipe gets all that precedes an error.
+    if (partial_path_.empty()) write_pending_pieces();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): that error is the one to report.
+  }
+  if (descriptor_ >= 0) close(descriptor_);
   std::error_code ignored;
   if (!partial_path_.empty()) std::filesystem::remove(partial_path_, ignored);
 }
 
-void OutputFile::write(std::string_view text) {
-  check_success(text.empty() || std::fwrite(text.data(), text.size(), 1, stream_) == 1);
-}
+void OutputFile::write(std::string_view text) { write(BufferChain{Buffer::copy_from(std::as_bytes(std::span(text)))}); }
 
 void OutputFile::write(const BufferChain& chain) {
-  for (const Buffer& piece : chain) write({reinterpret_cast<const char*>(piece.data()), piece.size()});
+  for (const Buffer& piece : chain) {
+    if (piece.empty()) continue;
+    pending_pieces_.push_back(piece);
+    pending_bytes_ += piece.size();
+    if (pending_bytes_ >= kMaxPendingOutputBytes || pending_pieces_.size() == IOV_MAX) write_pending_pieces();
+  }
+}
+
+void OutputFile::write_pending_pieces() {
+  const BufferChain pieces = std::exchange(pending_pieces_, {});
+  pending_bytes_ = 0;
+  std::vector<iovec> vectors;
+  for (const Buffer& piece : pieces) vectors.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
+  for (std::span<iovec> rest = vectors; !rest.empty();) {
+    const ssize_t result = TEMP_FAILURE_RETRY(writev(descriptor_, rest.data(), static_cast<int>(rest.size())));
+    check_success(result >= 0);
+    auto written_bytes = static_cast<std::size_t>(result);
+    for (; !rest.empty() && written_bytes >= rest[0].iov_len; rest = rest.subspan(1)) written_bytes -= rest[0].iov_len;
+    if (!rest.empty())
+      rest[0] = {static_cast<std::byte*>(rest[0].iov_base) + written_bytes, rest[0].iov_len - written_bytes};
+  }
 }
 
 void OutputFile::commit() {
-  check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
+  write_pending_pieces();
+  check_success(close(std::exchange(descriptor_, -1)) == 0);
   if (!partial_path_.empty()) commit_output(partial_path_, path_);
+}
+
+const std::filesystem::path& OutputFile::get_partial_path() const {
+  if (partial_path_.empty()) throw_error("cannot write {}: this format needs a regular file", path_.string());
+  return partial_path_;
 }
 
 void OutputFile::check_success(bool is_successful) const {

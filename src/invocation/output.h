@@ -33,13 +33,18 @@ class OutputFile {
   void write(std::string_view text);
   void write(const BufferChain& chain);
   void commit();
+  /// For a library that writes the file itself before commit. Throws Error if the path is not a regular file.
+  [[nodiscard]] const std::filesystem::path& get_partial_path() const;
 
  private:
+  void write_pending_pieces();
   void check_success(bool is_successful) const;
 
   std::filesystem::path path_;
   std::filesystem::path partial_path_;  ///< Empty if path_ is written directly.
-  std::FILE* stream_ = nullptr;
+  int descriptor_ = -1;
+  BufferChain pending_pieces_;
+  std::uint64_t pending_bytes_ = 0;
 };
 
 /// As publish_output, but throws Error.

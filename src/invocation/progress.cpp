@@ -66,6 +66,14 @@ void ProgressDisplay::show_status(const RunStatus& status) {
   show_message(format_status(status));
 }
 
+void ProgressDisplay::show_terminal_line(const std::function<std::string()>& format_line) {
+  if (!is_terminal_ || !is_update_due()) return;
+  update_time_ = std::chrono::steady_clock::now();
+  erase_line();
+  line_ = format_line();
+  draw_line();
+}
+
 void ProgressDisplay::show_message(const std::string& message) {
   erase_line();
   std::fputs((message + "\n").c_str(), stderr);

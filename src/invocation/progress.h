@@ -1,6 +1,7 @@
 // What `run` and `watch` show on stderr.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -23,6 +24,8 @@ class ProgressDisplay {
   void show_progress(Step committed_step, Step final_step, const RunTotals& totals);
   /// Prints the reason of a pause that lasts, and the end of that pause.
   void show_status(const RunStatus& status);
+  /// Replaces the progress line. Shows nothing unless stderr is a terminal and is_update_due.
+  void show_terminal_line(const std::function<std::string()>& format_line);
   void show_message(const std::string& message);
   /// Call both around output to stdout, which may be the same terminal.
   void erase_line();

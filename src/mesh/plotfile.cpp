@@ -1,21 +1,16 @@
 #include "mesh/plotfile.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <limits>
 
-#include "mesh/descriptor.h"
 #include "mesh/plotfile_names.h"
 
 namespace nudge::mesh {
 namespace {
-
-using Configuration = std::map<std::string, std::string>;
 
 /// Little-endian IEEE 754 doubles.
 constexpr std::string_view kNumberFormat = "((8, (64 11 52 0 1 12 0 1023)),(8, (8 7 6 5 4 3 2 1)))";
@@ -64,53 +59,6 @@ void write_repeated_cells(std::ofstream& file, std::span<const double> values, c
 
 std::string get_data_file_name(int file_index) { return fmt::format("Cell_D_{:05}", file_index); }
 
-template <typename Number>
-std::vector<Number> read_numbers(const Configuration& configuration, const std::string& key) {
-  const auto entry = configuration.find(key);
-  const std::vector<std::string> words = absl::StrSplit(entry == configuration.end() ? "" : entry->second, ' ');
-  std::vector<Number> numbers;
-  const auto append_number = [&](const std::string& word) {
-    const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), numbers.emplace_back());
-    return error == std::errc() && end == word.data() + word.size();
-  };
-  if (words.size() > 3 || !std::ranges::all_of(words, append_number)) {
-    throw Error(
-        fmt::format("only a run of the mesh library can be exported as a plotfile, and this run's "
-                    "configuration has no valid {}; use --format raw",
-                    key));
-  }
-  return numbers;
-}
-
-}  // namespace
-
-Topology read_topology(const Configuration& configuration) {
-  const std::vector<int> root_patches = read_numbers<int>(configuration, "amr.root_patches");
-  const std::vector<int> patch_shape = read_numbers<int>(configuration, "amr.patch_cells");
-  MeshOptions options{.patch_cells = patch_shape[0], .max_level = read_numbers<int>(configuration, "amr.max_level")[0]};
-  std::ranges::copy(patch_shape, options.patch_shape.begin());
-  if (configuration.contains("amr.refined_axes")) {
-    std::ranges::copy(read_numbers<int>(configuration, "amr.refined_axes"), options.refined_axes.begin());
-  }
-  std::ranges::copy(root_patches, options.root_patches.begin());
-  std::ranges::copy(read_numbers<double>(configuration, "amr.lower"), options.lower.begin());
-  std::ranges::copy(read_numbers<double>(configuration, "amr.upper"), options.upper.begin());
-  return {static_cast<int>(root_patches.size()), options};
-}
-
-namespace {
-
-void append_cell_values(const FieldSpec& field, ConstBytes block, const Box& cells, std::vector<double>& values) {
-  const InputView view = view_field(field, block);
-  for (int component = 0; component < field.component_count; ++component) {
-    cells.for_each_index([&](const Index& cell) {
-      const double value = view(cell, component);
-      values.push_back(field.face_axis ? 0.5 * (value + view(shift_index(cell, *field.face_axis, 1), component))
-                                       : value);
-    });
-  }
-}
-
 std::ofstream open_file(const std::filesystem::path& path) {
   std::filesystem::create_directories(path.parent_path());
   return {path, std::ios::binary};
@@ -126,59 +74,29 @@ void close_file(std::ofstream& file, const std::filesystem::path& directory) {
 
 PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, std::filesystem::path directory,
                                std::streamoff data_file_bytes)
-    : topology_(read_topology(configuration)),
+    : fields_(configuration),
       step_(step),
       directory_(std::move(directory)),
       data_file_bytes_(data_file_bytes),
+      variable_names_(list_variable_names(fields_.get_fields())),
       time_(static_cast<double>(step.value)) {
   check_fits_format(step.value, "the step");
   check_fits_format(topology_.get_cell_box().count_indices(), "the cell count of a patch");
   check_level_fits_format(topology_, 0);
-  read_fields(configuration);
-  if (fields_.empty()) throw Error("the run has no persistent field to write to a plotfile");
-  variables_ = create_field_spec(topology_, "variables", {.component_count = static_cast<int>(variable_names_.size())});
-  for (int index = 0; index < kMaxScalarCount; ++index) {
-    const auto entry = configuration.find(fmt::format("amr.scalar.{}.name", index));
-    if (entry != configuration.end() && entry->second == "time") time_scalar_index_ = index;
-  }
 }
 
-void PlotfileWriter::read_fields(const Configuration& configuration) {
-  std::vector<FieldSpec> specs;
-  for (std::uint32_t index = 0; index < kMaxFieldCount; ++index) {
-    const std::string prefix = fmt::format("amr.field.{}.", index);
-    if (!configuration.contains(prefix + "name")) continue;
-    FieldOptions options{.component_count = read_numbers<int>(configuration, prefix + "component_count")[0]};
-    if (const int axis = read_numbers<int>(configuration, prefix + "face_axis")[0]; axis >= 0) options.face_axis = axis;
-    specs.push_back(create_field_spec(topology_, configuration.at(prefix + "name"), options));
-    fields_[get_current_block({index})] = specs.back();
-  }
-  variable_names_ = list_variable_names(specs);
-}
-
-void PlotfileWriter::add_patch(ConstBytes descriptor_bytes, std::span<const std::vector<std::byte>> blocks) {
-  const Descriptor descriptor(descriptor_bytes);
-  const PatchLocation& location = descriptor.header.location;
-  if (location.level < 0 || location.level > topology_.get_options().max_level) {
-    throw Error(fmt::format("a stored patch has level {}, outside the run's levels", location.level));
-  }
-  if (location.level >= std::ssize(levels_)) {
-    check_level_fits_format(topology_, std::min(location.level, finest_level_));
-    levels_.resize(location.level + 1);
-  }
-  // VTK cannot parse a header whose time is "nan" or "inf".
-  if (time_scalar_index_ && *time_scalar_index_ < descriptor.header.scalar_count &&
-      std::isfinite(descriptor.scalars[*time_scalar_index_])) {
-    time_ = descriptor.scalars[*time_scalar_index_];
-  }
-  std::vector<double> values;
-  for (const auto& [block, field] : fields_) {
-    if (block >= blocks.size() || blocks[block].size() != field.get_size_bytes()) {
-      throw Error(fmt::format("a stored patch lacks the {} bytes of field '{}'", field.get_size_bytes(), field.name));
+void PlotfileWriter::add_patch(ConstBytes descriptor, std::span<const std::vector<std::byte>> blocks) {
+  fields_.add_patch(descriptor, blocks, [this](const PatchLocation& location, std::span<const double> values) {
+    if (location.level > finest_level_) return;
+    if (location.level >= std::ssize(levels_)) {
+      check_level_fits_format(topology_, location.level);
+      levels_.resize(location.level + 1);
     }
-    append_cell_values(field, blocks[block], topology_.get_cell_box(), values);
-  }
-  add_grid(location, values);
+    write_grid(location, values);
+  });
+  // VTK cannot parse a header whose time is "nan" or "inf".
+  const auto time = fields_.get_scalars().find("time");
+  if (time != fields_.get_scalars().end() && std::isfinite(time->second)) time_ = time->second;
 }
 
 void PlotfileWriter::write_grid(const PatchLocation& location, std::span<const double> values) {
@@ -201,25 +119,9 @@ void PlotfileWriter::write_grid(const PatchLocation& location, std::span<const d
   write_repeated_cells(level.data_file, values, cells, get_repeat_shifts(topology_, location.level));
 }
 
-void PlotfileWriter::add_grid(const PatchLocation& location, std::span<const double> values) {
-  if (location.level <= finest_level_) write_grid(location, values);
-  if (location.level == 0) return;
-  const Box& cells = topology_.get_cell_box();
-  Level& level = levels_[location.level];
-
-  // In id order, a patch's descendants are consecutive.
-  level.parent_values.resize(values.size());
-  OutputView quadrant = make_view(level.parent_values.data(), cells);
-  quadrant.origin = quadrant.get_address(get_child_box(variables_, location, true).lower);
-  restrict_values(variables_, make_view(values.data(), cells), quadrant, get_child_box(variables_, {}, true));
-  if (++level.sibling_count < 1 << std::ranges::count(topology_.get_options().refined_axes, true)) return;
-  level.sibling_count = 0;
-  add_grid(topology_.get_parent(location), level.parent_values);
-}
-
 void PlotfileWriter::write_headers() {
   const MeshOptions& options = topology_.get_options();
-  const int level_count = std::min(static_cast<int>(levels_.size()), finest_level_ + 1);
+  const int level_count = static_cast<int>(levels_.size());
   if (level_count == 0) throw Error("the --box is outside the domain, and a plotfile needs at least one patch");
   std::string ratios;
   std::string domains;

@@ -4,18 +4,13 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "mesh/topology.h"
-#include "mesh/transfer.h"
+#include "mesh/cell_fields.h"
 
 namespace nudge::mesh {
-
-/// The geometry of the run with this get_configuration. Throws Error if it is not a mesh simulation.
-[[nodiscard]] Topology read_topology(const std::map<std::string, std::string>& configuration);
 
 /// The format needs data under the finer levels too, so every refined patch is written as the restriction of its
 /// children. Face fields are averaged to cell centres. Memory is one patch per level, and the list of boxes.
@@ -49,25 +44,19 @@ class PlotfileWriter {
     std::ofstream data_file;
     int file_count = 0;
     std::vector<Grid> grids;
-    std::vector<double> parent_values;  ///< The restriction of the siblings that have been added so far.
-    int sibling_count = 0;
   };
 
-  void read_fields(const std::map<std::string, std::string>& configuration);
-  void add_grid(const PatchLocation& location, std::span<const double> values);
   void write_grid(const PatchLocation& location, std::span<const double> values);
   void write_level_header(int level_index);
   [[nodiscard]] std::string format_index_box(int level, const Index& lower_patch, const Index& patch_counts) const;
   [[nodiscard]] std::string format_axes(const Point& values) const;
 
-  Topology topology_;
+  CellFieldReader fields_;
+  const Topology& topology_ = fields_.get_topology();
   Step step_;
   std::filesystem::path directory_;
   std::streamoff data_file_bytes_;
-  std::map<BlockId, FieldSpec> fields_;
   std::vector<std::string> variable_names_;
-  FieldSpec variables_;  ///< All variables as one cell field.
-  std::optional<int> time_scalar_index_;
   double time_;
   int finest_level_ = kMaxLevel;
   std::vector<Level> levels_;

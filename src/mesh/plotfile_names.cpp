@@ -27,16 +27,6 @@ struct PlotVariable {
   const FieldSpec* field;
 };
 
-/// Returns `name` as one word of valid UTF-8: VTK splits the header at white space, and yt decodes it.
-std::string convert_to_word(const std::string& name) {
-  using Json = nlohmann::json;
-  auto word = Json::parse(Json(name).dump(-1, ' ', false, Json::error_handler_t::replace)).get<std::string>();
-  std::ranges::replace_if(
-      word, [](unsigned char character) { return character == ' ' || absl::ascii_iscntrl(character); }, '_');
-  for (const char* space : kUnicodeSpaces) absl::StrReplaceAll({{space, "_"}}, &word);
-  return word.empty() ? "unnamed" : word;
-}
-
 /// VTK joins amrexvec_B_x, amrexvec_B_y and amrexvec_B_z into the vector B. It also applies half of that rule to a name
 /// with only the prefix or a suffix: it shortens the name, or takes the missing components from the first variable.
 std::string escape_incomplete_vector(const std::string& name, const std::set<std::string>& all_names) {
@@ -69,6 +59,16 @@ std::vector<PlotVariable> list_variables(std::span<const FieldSpec> fields) {
 }
 
 }  // namespace
+
+// VTK splits the header at white space, and yt decodes it.
+std::string convert_to_word(const std::string& name) {
+  using Json = nlohmann::json;
+  auto word = Json::parse(Json(name).dump(-1, ' ', false, Json::error_handler_t::replace)).get<std::string>();
+  std::ranges::replace_if(
+      word, [](unsigned char character) { return character == ' ' || absl::ascii_iscntrl(character); }, '_');
+  for (const char* space : kUnicodeSpaces) absl::StrReplaceAll({{space, "_"}}, &word);
+  return word.empty() ? "unnamed" : word;
+}
 
 void check_variable_names(std::span<const FieldSpec> fields) {
   std::map<std::string, const FieldSpec*> fields_by_variable;

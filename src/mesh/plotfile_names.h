@@ -9,6 +9,9 @@
 
 namespace nudge::mesh {
 
+/// Returns `name` as one word of valid UTF-8, and "unnamed" if it is empty.
+[[nodiscard]] std::string convert_to_word(const std::string& name);
+
 /// Throws Error if a persistent field has an empty name, or if two persistent fields would have a variable of the same
 /// name. Other fields are ignored.
 void check_variable_names(std::span<const FieldSpec> fields);

@@ -76,6 +76,8 @@ bool covers_whole_blocks(std::uint64_t offset, const BufferChain& data) {
   return offset % kDiskBlockBytes == 0 && get_size_bytes(data) % kDiskBlockBytes == 0;
 }
 
+thread_local OpenFileScope* active_file_scope = nullptr;
+
 Buffer read_open_file(const FileHandle& file, std::uint64_t offset, std::uint64_t size_bytes) {
   const std::uint64_t file_bytes = check_system_call(::lseek(file.get_descriptor(), 0, SEEK_END));
   Buffer buffer = Buffer::allocate(std::min(size_bytes, file_bytes - std::min(offset, file_bytes)));
@@ -88,7 +90,7 @@ Buffer read_open_file(const FileHandle& file, std::uint64_t offset, std::uint64_
     read_bytes += count;
   }
   // Whole blocks are read to check the medium, so the next such read must not come from the page cache.
-  if (offset % kDiskBlockBytes == 0 && size_bytes % kDiskBlockBytes == 0) {
+  if (offset % kDiskBlockBytes == 0 && size_bytes % kDiskBlockBytes == 0 && active_file_scope == nullptr) {
     ::posix_fadvise(file.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(read_bytes),
                     POSIX_FADV_DONTNEED);
   }
@@ -156,7 +158,17 @@ long check_system_call(long result) {
 }
 
 Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes) {
+  if (active_file_scope != nullptr) return read_open_file(active_file_scope->open_file(path), offset, size_bytes);
   return read_open_file(FileHandle(path, O_RDONLY), offset, size_bytes);
+}
+
+OpenFileScope::OpenFileScope() { active_file_scope = this; }
+OpenFileScope::~OpenFileScope() { active_file_scope = nullptr; }
+
+const FileHandle& OpenFileScope::open_file(const std::filesystem::path& path) {
+  if (path.native() != path_) file_ = FileHandle(path, O_RDONLY);
+  path_ = path.native();
+  return file_;
 }
 
 std::optional<std::string> read_text_if_present(const std::filesystem::path& path) {

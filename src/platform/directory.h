@@ -54,6 +54,21 @@ std::error_code capture_error(const Function& function) {
 }
 /// Returns fewer bytes at the end of the file. Throws std::system_error.
 [[nodiscard]] Buffer read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size_bytes);
+/// While it exists, read_file_range on its thread keeps the last file open, and leaves the page cache as it is. Only
+/// for reads whose bytes are verified, as that file may have been replaced.
+class OpenFileScope {
+ public:
+  OpenFileScope();
+  OpenFileScope(const OpenFileScope&) = delete;
+  OpenFileScope& operator=(const OpenFileScope&) = delete;
+  ~OpenFileScope();
+
+  [[nodiscard]] const FileHandle& open_file(const std::filesystem::path& path);
+
+ private:
+  std::string path_;
+  FileHandle file_;
+};
 /// True if a write in place would also change a snapshot that `cp -al` has made.
 [[nodiscard]] bool has_other_hard_link(const std::filesystem::path& path);
 /// Replaces the file with a copy if has_other_hard_link. Throws std::system_error.

@@ -17,6 +17,12 @@ struct ReferenceStart {
   Step step;
   std::vector<PatchState> patches;          ///< In id order.
   std::vector<ReductionResult> reductions;  ///< Of the last kMaxReductionLag steps.
+
+  /// Keeps those results of `commit`, which is not after `step`, that a later step may await.
+  void add_reductions(const CommitRecord& commit) {
+    std::ranges::copy_if(commit.reductions, std::back_inserter(reductions),
+                         [this](const ReductionResult& result) { return result.key.step + kMaxReductionLag > step; });
+  }
 };
 
 struct ReferenceOptions {

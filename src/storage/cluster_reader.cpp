@@ -134,8 +134,11 @@ class ClusterReader::Implementation {
       holders.insert(listed.summary.copy_index == 0 ? holders.end() : holders.begin(), &holder);
     }
     if (!is_complete && read_->tally.matches_commit(read_->commit)) {
-      std::erase_if(read_->entries, [this](const auto& entry) {
-        return !read_->selection.includes_patch(entry.first) || entry.first <= read_->last_patch;
+      std::vector<PatchId> patches;
+      for (const auto& [patch, entry] : read_->entries) patches.push_back(patch);
+      read_->selection.select_entries(patches, std::identity());
+      std::erase_if(read_->entries, [&](const auto& entry) {
+        return !std::ranges::binary_search(patches, entry.first) || entry.first <= read_->last_patch;
       });
     }
     for (const Address& address : reply.member_addresses) request_listing(address, false);

@@ -2,9 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <ranges>
 
-#include "mesh/plotfile.h"
+#include "mesh/cell_fields.h"
 #include "mesh/program.h"
 
 namespace nudge {
@@ -21,21 +22,53 @@ void check_export_box(std::span<const double> box, std::size_t dimension_count) 
   }
 }
 
-/// A box that ends on a patch's face excludes that patch, unless it is a plane, which gets the patches on both sides.
+/// The ends of `box` along `axis`, in cells from the lower corner of `geometry`. They are moved slightly inwards, so
+/// that a box which ends on a face excludes the cell beyond. A plane gets the cells on both sides.
+std::pair<double, double> get_box_interval(std::span<const double> box, const mesh::PatchGeometry& geometry, int axis) {
+  const double lower_cells = (box[axis] - geometry.lower[axis]) / geometry.cell_size[axis];
+  const double upper_cells = (box[geometry.dimension_count + axis] - geometry.lower[axis]) / geometry.cell_size[axis];
+  constexpr double kRoundingCells = 1e-6;
+  const double inset = upper_cells - lower_cells > 4 * kRoundingCells ? kRoundingCells : -kRoundingCells;
+  return {lower_cells + inset, upper_cells - inset};
+}
+
 bool overlaps_export_box(const mesh::Topology& topology, const mesh::PatchLocation& location,
                          std::span<const double> box) {
   const mesh::PatchGeometry geometry = topology.get_geometry({}, location);
   for (int axis = 0; axis < geometry.dimension_count; ++axis) {
-    const double lower_cells = (box[axis] - geometry.lower[axis]) / geometry.cell_size[axis];
-    const double upper_cells = (box[geometry.dimension_count + axis] - geometry.lower[axis]) / geometry.cell_size[axis];
-    constexpr double kRoundingCells = 1e-6;
-    const double inset = upper_cells - lower_cells > 4 * kRoundingCells ? kRoundingCells : -kRoundingCells;
-    if (upper_cells < inset || lower_cells > topology.get_cell_box().get_extent(axis) - inset) return false;
+    const auto [lower_cells, upper_cells] = get_box_interval(box, geometry, axis);
+    if (upper_cells < 0 || lower_cells > topology.get_cell_box().get_extent(axis)) return false;
+  }
+  return true;
+}
+
+bool overlaps_root(const mesh::Topology& topology, const LevelCells& cells, int level, const mesh::Index& root) {
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    const std::int64_t root_cells = std::int64_t{topology.get_cell_box().upper[axis]}
+                                    << level * topology.get_level_shifts()[axis];
+    if (cells.upper[axis] <= root[axis] * root_cells || cells.lower[axis] >= (root[axis] + 1) * root_cells)
+      return false;
   }
   return true;
 }
 
 }  // namespace
+
+LevelCells select_level_cells(const mesh::Topology& topology, int level, std::span<const double> box) {
+  LevelCells cells;
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    cells.upper[axis] = std::int64_t{topology.count_patches(level, axis)} * topology.get_cell_box().upper[axis];
+    if (box.empty()) continue;
+    const auto [lower, upper] = get_box_interval(box, topology.get_geometry({}, {level}), axis);
+    const auto clamp_cell = [end = static_cast<double>(cells.upper[axis])](double cell) {
+      return static_cast<std::int64_t>(std::clamp(std::floor(cell), 0.0, end));
+    };
+    cells.lower[axis] = clamp_cell(lower);
+    cells.upper[axis] = clamp_cell(upper + 1);
+    if (cells.lower[axis] == cells.upper[axis]) throw_error("the --box is outside the domain along axis {}", axis);
+  }
+  return cells;
+}
 
 RecordSelection select_mesh_records(const ExportTarget& target, const mesh::Configuration& configuration) {
   if (!configuration.contains("amr.descriptor_version")) {
@@ -54,9 +87,18 @@ RecordSelection select_mesh_records(const ExportTarget& target, const mesh::Conf
   if (const int level = target.level.value_or(0); level > topology.get_options().max_level) {
     throw_error("--level {} is above the run's max_level, {}", level, topology.get_options().max_level);
   }
+  if (target.format == kNetcdfFormat) {
+    const int level = target.level.value_or(0);
+    selection.includes_patch = [topology, level,
+                                cells = select_level_cells(topology, level, target.box)](PatchId patch) {
+      const mesh::PatchLocation root = topology.get_ancestor(topology.get_numbering().get_location(patch), 0);
+      return overlaps_root(topology, cells, level, root.position);
+    };
+    return selection;
+  }
   selection.includes_patch = [topology, target](PatchId patch) {
     mesh::PatchLocation location = topology.get_numbering().get_location(patch);
-    if (target.is_plotfile()) {
+    if (target.format == kPlotfileFormat) {
       // Each coarser grid is restricted from all of its children.
       location = topology.get_ancestor(location, 0);
     } else if (location.level != target.level.value_or(location.level)) {

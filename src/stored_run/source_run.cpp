@@ -6,7 +6,6 @@
 #include "client/protocol.h"
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
-#include "reference/reference.h"
 #include "routing/tile_map.h"
 #include "storage/record_tally.h"
 
@@ -252,8 +251,21 @@ PatchState SourceRun::convert_record(const PatchRecord& record) const {
   return patch;
 }
 
-std::unique_ptr<SourceRun> NodeSource::open_source(const std::optional<RunOrigin>& origin) const {
-  SourceOptions options = options_;
+ReferenceStart SourceRun::load_reference_start(const std::function<void(const CommitRecord&)>& consume_commit) {
+  check_has_commit();
+  ReferenceStart start{origin_.step};
+  for (const RecordSummary& record : list_all_records())
+    start.patches.push_back(convert_record(read_record(record.patch)));
+  read_commits(Step{1}, [&](const CommitRecord& commit) {
+    consume_commit(commit);
+    start.add_reductions(commit);
+    return true;
+  });
+  return start;
+}
+
+std::unique_ptr<SourceRun> open_origin_source(SourceOptions options, const std::optional<RunOrigin>& origin,
+                                              const Workload& workload) {
   if (origin) options.step = origin->step.value;
   if (origin && options.directories.empty()) {
     options.directories = find_recorded_source(*origin).value_or(origin->directories);
@@ -263,14 +275,14 @@ std::unique_ptr<SourceRun> NodeSource::open_source(const std::optional<RunOrigin
     throw_error("{} has the digest {}, but the run started from {}", describe_run_origin(source->get_origin()),
                 source->get_origin().digest, origin->digest);
   }
-  source->attach_workload(workload_);
+  source->attach_workload(workload);
   return source;
 }
 
 std::optional<ArchivedRun> NodeSource::open_origin(const Variables& variables) {
   const std::optional<RunOrigin> recorded_origin = find_run_origin(variables);
   if (!recorded_origin && options_.directories.empty()) return std::nullopt;
-  const std::shared_ptr<const SourceRun> source = open_source(recorded_origin);
+  const std::shared_ptr<const SourceRun> source = open_origin_source(options_, recorded_origin, workload_);
   source->check_has_commit();
   const Step step = source->get_origin().step;
   ArchivedRun run{identity_, step};
@@ -290,7 +302,7 @@ std::optional<ArchivedRun> NodeSource::open_origin(const Variables& variables) {
 std::vector<RecordSummary> NodeSource::list_records(const RunOrigin& origin, const std::optional<PatchRange>& share) {
   const std::lock_guard lock(mutex_);
   if (!source_ && options_.directories.empty() && !find_recorded_source(origin)) return {};
-  if (!source_) source_ = open_source(origin);
+  if (!source_) source_ = open_origin_source(options_, origin, workload_);
   can_list_shares_ = source_->can_list_shares();
   return source_->list_share(share);
 }

@@ -8,6 +8,7 @@
 #include "client/stored_cluster.h"
 #include "invocation/options.h"
 #include "recovery/origin_source.h"
+#include "reference/reference.h"
 
 namespace nudge {
 
@@ -42,6 +43,8 @@ class SourceRun {
   /// `patch` has been listed.
   [[nodiscard]] PatchRecord read_record(PatchId patch);
   [[nodiscard]] PatchState convert_record(const PatchRecord& record) const;
+  /// Reads and converts the whole step, and passes all commits up to it.
+  [[nodiscard]] ReferenceStart load_reference_start(const std::function<void(const CommitRecord&)>& consume_commit);
 
  private:
   [[nodiscard]] std::vector<ListedRecord> list_range(const PatchRange& range);
@@ -66,6 +69,12 @@ class SourceRun {
   std::map<PatchId, std::pair<RecordSummary, std::shared_ptr<const OfflineStep>>> listed_records_;
 };
 
+/// Opens the source and attaches `workload`. With the run's recorded `origin`, `options` may be empty, and this throws
+/// Error if the source has another state.
+[[nodiscard]] std::unique_ptr<SourceRun> open_origin_source(SourceOptions options,
+                                                            const std::optional<RunOrigin>& origin,
+                                                            const Workload& workload);
+
 /// A node's access to the source. It opens it on first use, since a run with its own commits no longer needs it.
 class NodeSource final : public OriginSource {
  public:
@@ -81,8 +90,6 @@ class NodeSource final : public OriginSource {
   [[nodiscard]] PatchState load_patch(PatchId patch) override;
 
  private:
-  [[nodiscard]] std::unique_ptr<SourceRun> open_source(const std::optional<RunOrigin>& origin) const;
-
   SourceOptions options_;
   Workload workload_;
   RunIdentity identity_;
