@@ -1,5 +1,6 @@
 """A `prune` during a read is not reported as a loss."""
 
+import os
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -43,23 +44,34 @@ def start_suspended(processes: ProcessGroup, tmp_path: Path,
     return start_reader
 
 
+# The step must exceed what `export` reads ahead: 512 KiB on one core, and 64 MiB on several.
+with_read_ahead_cases = pytest.mark.parametrize("launcher, payload_kib", [
+    (["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))], 128), ([], 5120)], ids=["one_core", "all_cores"])
+
+
+@with_read_ahead_cases
 @pytest.mark.parametrize("option", ["--data-dir", "--archive"])
-def test_stored_step_is_pruned_during_a_read(data_directory: Path, tmp_path: Path, option: str) -> None:
+def test_stored_step_is_pruned_during_a_read(data_directory: Path, tmp_path: Path, option: str, launcher: list[str],
+                                             payload_kib: int) -> None:
     location = ["--data-dir", str(data_directory), "--archive", str(tmp_path / "archive")]
-    run_nudge("run", write_payload_workload(tmp_path, 16, 128), "--nodes", 3, "--scale", 1, "--steps", 3,
+    run_nudge("run", write_payload_workload(tmp_path, 16, payload_kib), "--nodes", 3, "--scale", 1, "--steps", 3,
               "--keep-every", 1, *location)
     arguments = ["export", option, location[location.index(option) + 1], "--step=1", "--output=/dev/stdout"]
-    with subprocess.Popen([NUDGE, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as export:
+    with subprocess.Popen([*launcher, NUDGE, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          bufsize=0) as export:
         assert export.stdout and export.stdout.read(1)
         run_nudge("prune", *location, "--keep-last", 1, "--keep-every", 3)
         error = export.communicate(timeout=TIMEOUT_S)[1].decode()
     assert error == run_nudge(*arguments, expected_code=1).stderr
 
 
-def test_kept_step_is_compacted_during_a_read(data_directory: Path, tmp_path: Path) -> None:
+@with_read_ahead_cases
+def test_kept_step_is_compacted_during_a_read(data_directory: Path, tmp_path: Path, launcher: list[str],
+                                              payload_kib: int) -> None:
     location = ["--data-dir", str(data_directory)]
-    run_nudge("run", write_payload_workload(tmp_path, 16, 128), "--nodes", 3, "--scale", 1, "--steps", 3, *location)
-    argv = [str(NUDGE), "export", *location, "--step=2", "--output=/dev/stdout"]
+    run_nudge("run", write_payload_workload(tmp_path, 16, payload_kib), "--nodes", 3, "--scale", 1, "--steps", 3,
+              *location)
+    argv = [*launcher, str(NUDGE), "export", *location, "--step=2", "--output=/dev/stdout"]
     expected = subprocess.run(argv, capture_output=True, check=True, timeout=TIMEOUT_S).stdout
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as export:
         assert export.stdout and export.stdout.read(1)

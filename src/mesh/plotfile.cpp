@@ -7,6 +7,7 @@
 #include <cmath>
 #include <limits>
 
+#include "mesh/descriptor.h"
 #include "mesh/plotfile_names.h"
 
 namespace nudge::mesh {
@@ -86,13 +87,14 @@ PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, st
 }
 
 void PlotfileWriter::add_patch(ConstBytes descriptor, std::span<const std::vector<std::byte>> blocks) {
+  const int max_level = std::min(finest_level_, topology_.get_options().max_level);
+  const int level = std::clamp(Descriptor(descriptor).header.location.level, 0, max_level);
+  if (level >= std::ssize(levels_)) {
+    check_level_fits_format(topology_, level);
+    levels_.resize(level + 1);
+  }
   fields_.add_patch(descriptor, blocks, [this](const PatchLocation& location, std::span<const double> values) {
-    if (location.level > finest_level_) return;
-    if (location.level >= std::ssize(levels_)) {
-      check_level_fits_format(topology_, location.level);
-      levels_.resize(location.level + 1);
-    }
-    write_grid(location, values);
+    if (location.level <= finest_level_) write_grid(location, values);
   });
   // VTK cannot parse a header whose time is "nan" or "inf".
   const auto time = fields_.get_scalars().find("time");
