@@ -19,6 +19,7 @@
 #include "invocation/run_identity.h"
 #include "invocation/setting_options.h"
 #include "membership/join_list.h"
+#include "membership/seed_lists.h"
 #include "platform/blocking_call.h"
 #include "platform/exit_deadline.h"
 #include "platform/inherited_state.h"
@@ -90,9 +91,12 @@ bool inherit_options(ClientConnection& connection, const std::vector<Address>& a
 bool complete_options(NodeConfig& config, const std::string& secret, ProcessState& state) {
   RunOptions& options = config.run;
   std::vector<Address> peers = config.join_addresses;
+  // Each alias takes a name lookup. In a long list, a query to this node's own alias only fails once.
+  const SeedList first_seeds = select_founding_seeds(peers);
   const bool is_listed =
       std::erase_if(peers, [&](const Address& address) {
-        return address == config.advertised_address || is_own_address(address, config.listen_address);
+        return address == config.advertised_address ||
+               (std::ranges::count(first_seeds, address) > 0 && is_own_address(address, config.listen_address));
       }) > 0;
   // The queries of a large cluster are spread over the list.
   const std::size_t query_count = options.node_count > JoinList::kFanOut && !is_listed ? 1 : kMaxQueryCount;

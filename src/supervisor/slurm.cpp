@@ -78,24 +78,31 @@ std::vector<std::string> query_step_hosts(const std::string& command) {
   return lines;
 }
 
-/// Maps the Slurm names of hosts to what other hosts connect to. In `pattern`, %h is the Slurm name.
+/// Maps the Slurm names of hosts to what other hosts connect to. In `pattern`, %h is the Slurm name. The last of
+/// `names` is this host.
 std::map<std::string, std::string> find_host_addresses(const std::vector<std::string>& names,
                                                        const std::string& pattern) {
+  constexpr std::size_t kMaxCheckedHostCount = 4;
   std::map<std::string, std::string> addresses;
   for (const std::string& name : names) addresses[name] = absl::StrReplaceAll(pattern, {{"%h", name}});
-  const auto is_unresolved = [](const auto& entry) { return !can_resolve_host(entry.second); };
-  // Only then, because each query is a call to the site's controller.
-  if (pattern == "%h" && std::ranges::any_of(addresses, is_unresolved)) {
+  // Every task runs this, so the first names stand for all.
+  std::vector<std::string> checked_names = names;
+  checked_names.resize(std::min(names.size() - 1, kMaxCheckedHostCount));
+  checked_names.push_back(names.back());
+  const auto is_unresolved = [&](const std::string& name) { return !can_resolve_host(addresses.at(name)); };
+  if (std::ranges::none_of(checked_names, is_unresolved)) return addresses;
+  // Only now, because each query is a call to the site's controller.
+  if (pattern == "%h") {
     for (const std::string& line : query_step_hosts("sinfo --noheader --Node --format='%N %o' --nodes")) {
       const std::pair<std::string, std::string> entry = absl::StrSplit(line, ' ');
       if (addresses.contains(entry.first)) addresses[entry.first] = entry.second;
     }
   }
-  if (const auto entry = std::ranges::find_if(addresses, is_unresolved); entry != addresses.end()) {
+  if (const auto name = std::ranges::find_if(checked_names, is_unresolved); name != checked_names.end()) {
     throw_error(
         "the name '{}' of the Slurm node {} does not resolve. Give --advertise a host name that does, with %h for the "
         "node's name",
-        entry->second, entry->first);
+        addresses.at(*name), *name);
   }
   return addresses;
 }
