@@ -136,6 +136,23 @@ TEST(Repair, RecoveryReadsDoNotWaitForHangingDisks) {
   EXPECT_EQ(record.value_or(PatchRecord{}).hash, cluster.create_record({1}, 7).hash);
 }
 
+TEST(Repair, RecordSearchOpensFewLinks) {
+  constexpr std::size_t kNodeCount = 100;
+  StorageCluster cluster(kNodeCount, {.patch_count = kNodeCount});
+  ASSERT_TRUE(cluster.commit_steps(1));
+  const Network& network = cluster.get_machine(70).get_platform().network;
+  const std::size_t former_peer_count = network.get_peer_count();
+  // No patch has the id 5.
+  for (const PatchId patch : {PatchId{5}, PatchId{500}}) {
+    std::optional<std::optional<PatchRecord>> result;
+    cluster.get_storage(70).read_record({1}, patch,
+                                        [&](std::optional<PatchRecord> record) { result = std::move(record); });
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return result.has_value(); }, 4s));
+    EXPECT_EQ(result->has_value(), patch == PatchId{500});
+  }
+  EXPECT_LE(network.get_peer_count(), former_peer_count + 20);
+}
+
 TEST(Repair, ListingCanLeaveOutTheRecordsOfMembers) {
   StorageCluster cluster(4, {.patch_count = 4});
   ASSERT_TRUE(cluster.commit_steps(1));

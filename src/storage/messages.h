@@ -48,6 +48,8 @@ enum class StorageMessage : std::uint8_t {
   kFinalProbeRequest,
   kFinalProbeWaveReply,
   kDeleteCompactedSegment,
+  kFindRecord,
+  kFindRecordReply,
 };
 
 [[nodiscard]] constexpr MessageTraits create_traits(StorageMessage index, Lane lane = Lane::kControl,
