@@ -111,7 +111,7 @@ void Balancer::survey_own_patches() {
   const TimePoint start_time = context_.platform.clock.get_time();
   const auto samples = sampler.get_samples().subspan(surveyed_sample_count_.value_or(0));
   surveyed_sample_count_ = sampler.get_samples().size();
-  if (!layouts_) layouts_.emplace(context_.application, list_owners(*view_), request_->lattices);
+  if (!layouts_) layouts_.emplace(context_.application, list_owner_shares(*view_), request_->lattices);
 
   Network& network = context_.platform.network;
   const NodeId self = context_.messenger.get_self();

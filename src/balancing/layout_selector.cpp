@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace nudge {
 namespace {
@@ -38,10 +39,10 @@ std::string describe_layout(const TileMap& map) {
                           : fmt::format("a lattice with block side {}", map.get_lattice().block_side);
 }
 
-LayoutSelector::LayoutSelector(const Application& application, const std::vector<NodeId>& owners)
+LayoutSelector::LayoutSelector(const Application& application, const std::vector<NodeId>& shares)
     : application_(application),
-      lattices_(list_lattices(application.get_tile_grid(), owners.size())),
-      layouts_(application, owners, lattices_),
+      lattices_(list_lattices(application.get_tile_grid(), shares.size())),
+      layouts_(application, shares, lattices_),
       saved_seconds_(layouts_.maps.size()) {}
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
@@ -96,7 +97,7 @@ double LayoutSelector::estimate_compact_imbalance(const std::vector<float>& seco
   previous_range_shares_.resize(seconds.size(), 1);
   double max_ratio = 1;
   for (std::size_t rank = 0; rank < seconds.size(); ++rank) {
-    const double share = seconds[rank] / mean_seconds;
+    const double share = seconds[rank] / mean_seconds / layouts_.sample_weights[rank];
     const double previous_share = std::exchange(previous_range_shares_[rank], share);
     if (previous_share > 0) max_ratio = std::max(max_ratio, share / previous_share);
   }
@@ -109,9 +110,15 @@ TileMap LayoutSelector::create_balanced_ranges(const Observation& observation) c
   const std::vector<float>& seconds = observation.survey.layouts.front().sampled_seconds;
   for (MoveProblem::Node& node : problem.nodes) node.seconds = 0;
   const std::uint64_t part_count = kPartsPerRange * problem.nodes.size();
+  const std::vector<double>& weights = layouts_.sample_weights;
+  std::vector<double> weight_sums(weights.size());
+  std::partial_sum(weights.begin(), weights.end(), weight_sums.begin());
   for (std::uint64_t part = 0; part < part_count; ++part) {
     const PatchId first = application_.get_initial_patch_id(application_.get_initial_patch_count() * part / part_count);
-    problem.tiles.push_back({{first, first}, {}, seconds[part * seconds.size() / part_count] / kPartsPerRange});
+    const double weight_sum = weight_sums.back() * (static_cast<double>(part) + 0.5) / static_cast<double>(part_count);
+    const std::size_t sample = std::ranges::upper_bound(weight_sums, weight_sum) - weight_sums.begin();
+    problem.tiles.push_back(
+        {{first, first}, {}, static_cast<float>(seconds[sample] / weights[sample] / kPartsPerRange)});
   }
   return cut_ranges(std::move(problem)).map;
 }

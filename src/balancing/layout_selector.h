@@ -34,7 +34,8 @@ class LayoutSelector {
     double min_imbalance = 1;  ///< The busiest node's load over the mean that noise causes under any layout.
   };
 
-  LayoutSelector(const Application& application, const std::vector<NodeId>& owners);
+  /// `shares` is from list_owner_shares.
+  LayoutSelector(const Application& application, const std::vector<NodeId>& shares);
 
   [[nodiscard]] const std::vector<Lattice>& get_lattices() const { return lattices_; }
   /// Returns the map to change to, if any.

@@ -5,16 +5,21 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "balancing/layout_selector.h"
 
 namespace nudge {
 namespace {
 
-/// A barrier per step, and a repartition by patch count in id order whenever the set of patches has changed.
+double count_workers(const View& view, NodeId member) {
+  return std::max(view.get_members()[view.find_rank(member).value()].worker_count, 1U);
+}
+
+/// A barrier per step, and a repartition by patches per worker in id order whenever the set of patches has changed.
 class BarrierPlanner final : public Planner {
  public:
-  explicit BarrierPlanner(const PlannerContext& context) : owners_(list_owners(*context.view)) {}
+  explicit BarrierPlanner(const PlannerContext& context) : view_(context.view), owners_(list_owners(*view_)) {}
 
   Plan create_first_plan(const TileMap& /*map*/) override { return {.request = {.counts_patches = true}}; }
 
@@ -30,8 +35,10 @@ class BarrierPlanner final : public Planner {
     MoveProblem problem{.tiles = std::move(survey.tiles)};
     for (const NodeId owner : owners_) {
       const NodeLoad& load = survey.nodes.at(owner);
-      problem.nodes.push_back(
-          {.id = owner, .size_bytes = load.size_bytes, .memory_budget_bytes = load.memory_budget_bytes});
+      problem.nodes.push_back({.id = owner,
+                               .time_factor = 1 / count_workers(*view_, owner),
+                               .size_bytes = load.size_bytes,
+                               .memory_budget_bytes = load.memory_budget_bytes});
     }
     MovePlan ranges = cut_ranges(problem);
     plan.map = ranges.exceeds_memory_budget ? move_tiles(problem, table.get_last_map()).map : std::move(ranges.map);
@@ -39,6 +46,7 @@ class BarrierPlanner final : public Planner {
   }
 
  private:
+  ViewPointer view_;
   std::vector<NodeId> owners_;
   std::optional<std::uint64_t> partitioned_checksum_;
 };
@@ -97,7 +105,7 @@ std::unique_ptr<Planner> create_planner(const std::string& policy_name, const Pl
 
 TileMap create_initial_map(const PlannerContext& context, const BenchmarkResult& benchmark) {
   const Application& application = context.application;
-  const std::vector<NodeId> owners = list_owners(*context.view);
+  const std::vector<NodeId> owners = list_owner_shares(*context.view);
   const TilePosition grid = application.get_tile_grid();
   const double tiles_per_node = static_cast<double>(grid[0] * grid[1] * grid[2]) / static_cast<double>(owners.size());
   const double compact_remote_share = std::pow(tiles_per_node, -1.0 / std::max(count_dimensions(grid), 1));
@@ -126,6 +134,30 @@ std::vector<NodeId> list_owners(const View& view) {
     if (!has_active_member || member.is_active()) owners.push_back(member.id);
   }
   return owners;
+}
+
+std::vector<NodeId> list_owner_shares(const View& view) {
+  constexpr double kMaxRelativeError = 1.0 / 16;
+  constexpr double kMaxMeanShareCount = 16;
+  const std::vector<NodeId> owners = list_owners(view);
+  std::vector<double> worker_counts;
+  worker_counts.reserve(owners.size());
+  for (const NodeId owner : owners) worker_counts.push_back(count_workers(view, owner));
+  const double min_share_workers =
+      std::reduce(worker_counts.begin(), worker_counts.end()) / static_cast<double>(owners.size()) / kMaxMeanShareCount;
+  // The largest share that divides all worker counts, nearly. Each further share of an owner adds halo peers.
+  const double min_worker_count = std::ranges::min(worker_counts);
+  double share_workers = min_worker_count;
+  const auto is_inexact = [&](double count) {
+    return std::abs(std::remainder(count, share_workers)) > kMaxRelativeError * count;
+  };
+  for (int divisor = 2; std::ranges::any_of(worker_counts, is_inexact); ++divisor)
+    share_workers = min_worker_count / divisor;
+  share_workers = std::max(share_workers, min_share_workers);
+  std::vector<NodeId> shares;
+  for (std::size_t index = 0; index < owners.size(); ++index)
+    shares.insert(shares.end(), std::max(std::lround(worker_counts[index] / share_workers), 1L), owners[index]);
+  return shares;
 }
 
 }  // namespace nudge

@@ -53,6 +53,8 @@ void validate_policy_name(const std::string& name);
 
 /// The members that are not draining, in rank order, or all if there is none.
 [[nodiscard]] std::vector<NodeId> list_owners(const View& view);
+/// The same with each owner repeated in proportion to its workers, for a TileMap that deals equal shares.
+[[nodiscard]] std::vector<NodeId> list_owner_shares(const View& view);
 
 [[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context);
 

@@ -222,13 +222,22 @@ void Survey::merge_survey(Survey other) {
   }
 }
 
-Layouts::Layouts(const Application& application, const std::vector<NodeId>& owners,
+Layouts::Layouts(const Application& application, const std::vector<NodeId>& shares,
                  const std::vector<Lattice>& lattices)
-    : maps{TileMap::create_compact(application, owners)} {
-  for (const Lattice& lattice : lattices) maps.emplace_back(lattice, owners);
-  const std::size_t sample_count = std::min(owners.size(), kMaxSampledNodeCount);
-  for (std::size_t index = 0; index < sample_count; ++index)
-    sample_indices[owners[index * owners.size() / sample_count]] = index;
+    : maps{TileMap::create_compact(application, shares)} {
+  for (const Lattice& lattice : lattices) maps.emplace_back(lattice, shares);
+  std::vector<std::pair<NodeId, double>> share_counts;
+  for (const NodeId owner : shares) {
+    if (share_counts.empty() || share_counts.back().first != owner) share_counts.emplace_back(owner, 0);
+    ++share_counts.back().second;
+  }
+  const std::size_t sample_count = std::min(share_counts.size(), kMaxSampledNodeCount);
+  for (std::size_t index = 0; index < sample_count; ++index) {
+    const auto [owner, share_count] = share_counts[index * share_counts.size() / sample_count];
+    sample_indices[owner] = index;
+    sample_weights.push_back(share_count * static_cast<double>(share_counts.size()) /
+                             static_cast<double>(shares.size()));
+  }
 }
 
 double estimate_move_seconds(const CostFunction& cost, const PatchLoad& load, std::uint64_t size_bytes) {

@@ -99,11 +99,14 @@ struct Survey {
 
 /// The maps between which the default policy chooses.
 struct Layouts {
-  Layouts(const Application& application, const std::vector<NodeId>& owners, const std::vector<Lattice>& lattices);
+  /// `shares` is from list_owner_shares.
+  Layouts(const Application& application, const std::vector<NodeId>& shares, const std::vector<Lattice>& lattices);
 
   std::vector<TileMap> maps;  ///< The compact map, and then those of `lattices`.
   /// Numbers up to 128 evenly spaced owners in their order. Their loads stand for all, which bounds a survey's size.
   std::map<NodeId, std::size_t> sample_indices;
+  /// By sample: its owner's shares over those of a mean owner.
+  std::vector<double> sample_weights;
 };
 
 /// What a move of the patch takes at each end. The new owner stores the unchanged chunks again.

@@ -33,7 +33,7 @@ constexpr double kMaxCompactTileShare = 1.0 / 128;
 class TilePlanner final : public Planner {
  public:
   explicit TilePlanner(const PlannerContext& context)
-      : context_(context), layout_selector_(context.application, list_owners(*context.view)) {
+      : context_(context), layout_selector_(context.application, list_owner_shares(*context.view)) {
     for (const NodeId owner : list_owners(*context.view)) nodes_.push_back({.id = owner, .imbalanced_step_count = 0});
     if (context.view->get_base_step() != Step{}) prediction_error_ = kInitialPredictionError;
   }

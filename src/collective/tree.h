@@ -25,7 +25,7 @@ struct TreePosition {
   }
 };
 
-/// `self` is a member of `view`.
-[[nodiscard]] TreePosition find_tree_position(const View& view, NodeId self);
+/// `self` is a member of `view`. With another `radix`, the blocks are its powers.
+[[nodiscard]] TreePosition find_tree_position(const View& view, NodeId self, Rank radix = kTreeRadix);
 
 }  // namespace nudge

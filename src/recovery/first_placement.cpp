@@ -18,7 +18,7 @@ TileMap find_stored_map(const Application& application, const View& view, const 
     }
   }
   if (assignments.size() > kMaxRangesPerMember * view.get_size()) {
-    const std::vector<NodeId> owners = list_owners(view);
+    const std::vector<NodeId> owners = list_owner_shares(view);
     if (!allows_lattice) return TileMap::create_compact(application, owners);
     return {choose_lattice(application.get_tile_grid(), owners.size(), 1), owners};
   }

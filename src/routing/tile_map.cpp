@@ -21,7 +21,8 @@ TileMap TileMap::create_compact(const Application& application, const std::vecto
     if (begin == patch_count * (index + 1) / owners.size()) continue;
     const PatchId first = begin == 0 ? PatchId{} : application.get_initial_patch_id(begin);
     // Ids that do not increase fail the run when their patches are created.
-    if (map.boundaries_.empty() || first > map.boundaries_.back().first)
+    if (map.boundaries_.empty() ||
+        (first > map.boundaries_.back().first && owners[index] != map.boundaries_.back().owner))
       map.boundaries_.push_back({first, owners[index]});
   }
   return map;

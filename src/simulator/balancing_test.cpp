@@ -87,6 +87,21 @@ TEST_F(BalancingTest, AddedNodeGetsItsShareOfTheTiles) {
   EXPECT_GT(get_node(4).get_counters().task_cpu_time - task_time, 0.8 * 20 * last_work_.task_cpu_time / 5);
 }
 
+TEST_F(BalancingTest, PlacementCountsEachNodesWorkers) {
+  options_.cluster.worker_counts = {1, 2, 8, 3};
+  // Equal tasks start in ranges, and unequal ones on a lattice.
+  for (const char* cost : {"min_ms = 0.004, max_ms = 0.004, jitter = 0.0", "min_ms = 0.2, max_ms = 3.0"}) {
+    start_run(fmt::format("mesh = {{patches_per_node = 280, patch_cells = 4, fields = 1}}\ncost = {{{}}}", cost), 4, 2);
+    run_until_step(1);
+    const TileMap& map = get_node(0).get_tile_table().maps.begin()->second;
+    const double patches_per_worker = static_cast<double>(application_->get_initial_patch_count()) / 14;
+    for (const Member& member : run_->get_cluster().get_newest_view()->get_members()) {
+      const auto patch_count = static_cast<double>(map.list_initial_indices(*application_, member.id).size());
+      EXPECT_NEAR(patch_count / member.worker_count, patches_per_worker, 0.1 * patches_per_worker) << cost;
+    }
+  }
+}
+
 TEST_F(BalancingTest, LightKernelStartsAndStaysCompact) {
   start_run("mesh = {patches_per_node = 64, patch_cells = 16, fields = 4}\ncost = {min_ms = 0.001, max_ms = 0.004}", 5,
             60);

@@ -100,6 +100,8 @@ Machine& SimulatedCluster::add_node() {
 
 Machine& SimulatedCluster::add_machine() {
   MachineOptions options = options_.machine;
+  if (const std::vector<std::size_t>& counts = options_.worker_counts; !counts.empty())
+    options.worker_count = counts[simulator_.get_machine_count() % counts.size()];
   const double ratio = options_.speed_ratio;
   options.speed *= 2 * (1 + (ratio - 1) * simulator_.get_random().draw_fraction()) / (1 + ratio);
   Machine& machine = simulator_.add_machine(options);

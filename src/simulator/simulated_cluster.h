@@ -17,6 +17,7 @@ struct ClusterOptions {
   SimulatorOptions simulator;
   std::size_t node_count = 3;
   MachineOptions machine;
+  std::vector<std::size_t> worker_counts;  ///< If there are any, they replace that of `machine`, cyclically.
   double speed_ratio = 1;  ///< Of the fastest machine to the slowest. Speeds are uniform in between, with mean 1.
   Duration link_delay{};   ///< Added one way.
   std::size_t nodes_per_failure_domain = 1;
