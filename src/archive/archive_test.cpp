@@ -268,7 +268,7 @@ TEST(Archive, RefusesDirectoryOfAnotherRun) {
   EXPECT_THAT(cluster.get_log().failure, HasSubstr("belongs to another run"));
 }
 
-TEST(Archive, NewClusterReadsBaseStepByHomeRange) {
+TEST(Archive, NewClusterReadsBaseStepByShares) {
   StorageCluster first(5, kLayout, kSettings, true);
   ASSERT_TRUE(first.commit_steps(6));
   ASSERT_TRUE(first.finish_run());
@@ -288,18 +288,17 @@ TEST(Archive, NewClusterReadsBaseStepByHomeRange) {
   Storage& storage = second.get_storage(1);
   Volume& archive = second.get_simulator().get_archive();
   archive.slowdown = to_seconds(30s) / to_seconds(HardwareProfile{}.read_latency);
-  storage.list_records(
-      {6}, {.archive_range = PatchRange{{15}, {30}}}, [&](const std::vector<RecordSummary>& summaries) {
-        for (const RecordSummary& summary : summaries) {
-          storage.read_record({6}, summary.patch, [&](const auto& record) { hashes.push_back(record.value().hash); });
-        }
-      });
+  storage.list_records({6}, {.archive_share = RecordShare{1, 3}}, [&](const std::vector<RecordSummary>& summaries) {
+    for (const RecordSummary& summary : summaries) {
+      storage.read_record({6}, summary.patch, [&](const auto& record) { hashes.push_back(record.value().hash); });
+    }
+  });
   second.get_simulator().run_for(20s);
   EXPECT_THAT(second.get_log().pause_reasons, ElementsAre(testing::Pair(testing::_, HasSubstr("has not answered"))));
   archive.slowdown = 1;
   second.get_simulator().run_for(20s);
   EXPECT_TRUE(second.get_log().pause_reasons.empty());
-  EXPECT_THAT(hashes, ElementsAre(first.create_record({6}, 2).hash, first.create_record({6}, 3).hash));
+  EXPECT_THAT(hashes, ElementsAre(first.create_record({6}, 1).hash, first.create_record({6}, 6).hash));
   EXPECT_TRUE(second.wait_for_min_copies(3));
   ASSERT_TRUE(second.commit_steps(3));
   ASSERT_TRUE(second.finish_run());
@@ -340,7 +339,7 @@ TEST(Archive, ReadThroughPeersWhoseMountsHangTimesOut) {
   cluster.get_machine(1).set_mount_state(MountState::kUnmounted);
   cluster.get_simulator().get_archive().is_hung = true;
   bool is_listed = false;
-  cluster.get_storage(1).list_records({4}, {.archive_range = kAllPatches}, [&](const auto&) { is_listed = true; });
+  cluster.get_storage(1).list_records({4}, {.archive_share = RecordShare{}}, [&](const auto&) { is_listed = true; });
   EXPECT_FALSE(cluster.get_simulator().run_until([&] { return is_listed; }, kArchiveTimeout / 2));
   EXPECT_TRUE(cluster.get_simulator().run_until([&] { return is_listed; }, 2 * kArchiveTimeout));
 }

@@ -1,8 +1,10 @@
 #include "recovery/record_source.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "archive/archive_format.h"
+#include "archive/archive_share.h"
+#include "storage/join.h"
 
 namespace nudge {
 namespace {
@@ -13,43 +15,30 @@ constexpr Duration kListingTimeout = std::chrono::seconds(15);
 constexpr Duration kHedgeDelay = std::chrono::seconds(5);
 constexpr Duration kRelistingInterval = std::chrono::seconds(5);
 
-std::vector<RecordSummary> select_summaries(const std::vector<ListedRecord>& records, const PatchRange& range) {
-  std::vector<RecordSummary> summaries;
-  for (const auto& [summary, size_bytes] : records) {
-    if (range.first <= summary.patch && summary.patch <= range.last) summaries.push_back(summary);
-  }
-  return summaries;
-}
-
 }  // namespace
 
 void RecordSource::list_records(Step step, const RecordFilter& filter,
                                 std::function<void(std::vector<RecordSummary>)> callback) {
   const ListingCallback on_local_listing = add_listing_timeout(
       step, "the disk", [=, this, callback = std::move(callback)](std::vector<RecordSummary> local) {
-        const RetentionState& state = context_.retention.get_logged_state();
-        if (!filter.archive_range || context_.platform.archive == nullptr || step == Step{} ||
-            step > std::max(state.horizon, parse_archive_state(context_.control.get_variables()).stored_step)) {
-          return callback(std::move(local));
-        }
+        if (!filter.archive_share || !may_be_archived(step)) return callback(std::move(local));
         const ListingCallback merge_listings = [local, callback](const std::vector<RecordSummary>& archived) {
           std::vector<RecordSummary> summaries;
           std::ranges::set_union(local, archived, std::back_inserter(summaries), {}, &RecordSummary::patch,
                                  &RecordSummary::patch);
           callback(std::move(summaries));
         };
-        // Up to the horizon, the archive has the only copy.
         list_archived_records(
-            step, *filter.archive_range,
-            step <= state.horizon ? merge_listings : add_listing_timeout(step, "the archive", merge_listings));
+            step, *filter.archive_share,
+            is_only_archived(step) ? merge_listings : add_listing_timeout(step, "the archive", merge_listings));
       });
   const auto is_listed = [filter, view = context_.view](NodeId writer) {
     return !filter.excludes_member_writers || !view->find_rank(writer);
   };
-  const bool has_records = std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
+  const bool has_records = !filter.excludes_disk && std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
     return is_listed(entry.first.writer) && select_step_batches(entry.second, step, {});
   });
-  last_listing_ = {step, is_listed};
+  if (!filter.excludes_disk) last_listing_ = {step, is_listed};
   if (!has_records) {
     context_.platform.clock.start_timer({}, [on_local_listing] { on_local_listing({}); });
     return;
@@ -58,8 +47,14 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
     const std::vector<ListedRecord> records = catalog->list_records(is_listed);
     if (last_listing_ && last_listing_->step == step) last_listing_->record_count = records.size();
     if (catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
-    on_local_listing(select_summaries(records, kAllPatches));
+    const auto summaries = std::views::transform(records, &ListedRecord::summary);
+    on_local_listing({summaries.begin(), summaries.end()});
   });
+}
+
+bool RecordSource::may_be_archived(Step step) const {
+  return context_.platform.archive != nullptr && step != Step{} &&
+         (is_only_archived(step) || step <= parse_archive_state(context_.control.get_variables()).stored_step);
 }
 
 void RecordSource::on_restored_step(Step step) {
@@ -113,14 +108,18 @@ void RecordSource::read_record(Step step, PatchId patch, const StepCatalog::Reco
       if (record) finish_read(std::move(record));
     });
   });
+  const auto search_parts = [=, this](std::optional<PatchRecord> record) {
+    record || !may_be_archived(step) ? finish_read(std::move(record)) : search_archive(step, patch, finish_read);
+  };
   const auto search_members = [=, this](std::optional<PatchRecord> record) {
-    record ? finish_read(std::move(record)) : server_.search_record(step, patch, finish_read);
+    record ? finish_read(std::move(record)) : server_.search_record(step, patch, search_parts);
   };
-  const auto search_archive = [=, this](std::optional<PatchRecord> record) {
-    if (record || archive_catalog_.first != step || !archive_catalog_.second) return search_members(std::move(record));
-    archive_catalog_.second->read_record(patch, search_members);
+  const auto search_share = [=, this](std::optional<PatchRecord> record) {
+    if (record || archive_listing_.step != step || !archive_listing_.catalogs.contains(patch))
+      return search_members(std::move(record));
+    archive_listing_.catalogs.at(patch)->read_record(patch, search_members);
   };
-  open_local_catalog(step, [=](const CatalogPointer& catalog) { catalog->read_record(patch, search_archive); });
+  open_local_catalog(step, [=](const CatalogPointer& catalog) { catalog->read_record(patch, search_share); });
 }
 
 void RecordSource::open_local_catalog(Step step, std::function<void(CatalogPointer)> callback) {
@@ -128,33 +127,64 @@ void RecordSource::open_local_catalog(Step step, std::function<void(CatalogPoint
       {}, [this, step, callback = std::move(callback)] { store_.open_catalog(step, callback); });
 }
 
-void RecordSource::list_archived_records(Step step, PatchRange range,
-                                         const std::function<void(std::vector<RecordSummary>)>& callback) {
-  const std::string name = format_manifest_name(step);
-  const Epoch epoch = context_.view->get_epoch();
-  read_archive(name, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
-    std::vector<SegmentFile> parts;
-    try {
-      if (error) throw_error("cannot read the archive file {}: {}", name, error.message());
-      parts = select_parts(decode_manifest(name, file), range);
-    } catch (const Error& manifest_error) {
-      context_.log(LogLevel::kWarning, "{}", manifest_error.what());
+void RecordSource::list_archived_records(Step step, RecordShare share, const ListingCallback& callback) {
+  read_archive_manifest(step, [=, this, epoch = context_.view->get_epoch()](ArchiveManifest manifest) {
+    const std::vector<BatchSlice> slices = select_share(std::move(manifest), share);
+    const auto listing = std::make_shared<ArchiveListing>(ArchiveListing{step});
+    const auto summaries = std::make_shared<std::vector<RecordSummary>>();
+    const auto join = create_join(slices.size(), [=, this] {
+      if (context_.view->get_epoch() == epoch) archive_listing_ = std::move(*listing);
+      std::ranges::sort(*summaries, {}, &RecordSummary::patch);
+      callback(std::move(*summaries));
+    });
+    for (const BatchSlice& slice : slices) {
+      load_archive_catalog(step, {slice.file}, [=](const CatalogPointer& catalog) {
+        const std::vector<ListedRecord> records = catalog->list_records();
+        for (std::size_t index = slice.begin_index; index < std::min(slice.end_index, records.size()); ++index) {
+          const RecordSummary& summary = records[index].summary;
+          if (listing->catalogs.emplace(summary.patch, catalog).second) summaries->push_back(summary);
+        }
+        join();
+      });
     }
-    const auto read_part = [this](const std::string& part_name, std::uint64_t offset, std::uint64_t size_bytes,
-                                  auto on_read) {
-      read_archive(part_name, offset, size_bytes,
-                   [on_read](std::error_code, Buffer bytes) { on_read(std::move(bytes)); });
-    };
-    StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(parts), read_part, [](const SegmentId&) {}),
-                              [=, this](const CatalogPointer& catalog) {
-                                if (context_.view->get_epoch() == epoch) archive_catalog_ = {step, catalog};
-                                callback(select_summaries(catalog->list_records(), range));
-                              });
   });
 }
 
-void RecordSource::read_archive(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
+void RecordSource::search_archive(Step step, PatchId patch, const StepCatalog::RecordCallback& callback) {
+  read_archive_manifest(step, [=, this](const ArchiveManifest& manifest) {
+    load_archive_catalog(step, select_parts(manifest, {patch, patch}),
+                         [=](const CatalogPointer& catalog) { catalog->read_record(patch, callback); });
+  });
+}
+
+void RecordSource::read_archive_manifest(Step step, const std::function<void(ArchiveManifest)>& callback) {
+  const std::string name = format_manifest_name(step);
+  read_archive(step, name, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
+    ArchiveManifest manifest;
+    try {
+      if (error) throw_error("cannot read the archive file {}: {}", name, error.message());
+      manifest = decode_manifest(name, file);
+    } catch (const Error& manifest_error) {
+      context_.log(LogLevel::kWarning, "{}", manifest_error.what());
+    }
+    callback(std::move(manifest));
+  });
+}
+
+void RecordSource::load_archive_catalog(Step step, std::vector<SegmentFile> files,
+                                        std::function<void(CatalogPointer)> callback) {
+  const auto read_part = [this, step](const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
+                                      auto on_read) {
+    read_archive(step, name, offset, size_bytes,
+                 [on_read](std::error_code, Buffer bytes) { on_read(std::move(bytes)); });
+  };
+  StepCatalog::load_catalog(std::make_shared<StepCatalog>(step, std::move(files), read_part, [](const SegmentId&) {}),
+                            std::move(callback));
+}
+
+void RecordSource::read_archive(Step step, const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
                                 Disk::ReadCallback callback) {
+  archive_read_step_ = step;
   ++archive_read_count_;
   archive_timer_.start_unless_pending(kListingTimeout);
   const auto finish_read = [this, callback = std::move(callback)](std::error_code error, Buffer bytes) {
@@ -163,20 +193,18 @@ void RecordSource::read_archive(const std::string& name, std::uint64_t offset, s
     callback(error, std::move(bytes));
   };
   context_.platform.archive->read(name, offset, size_bytes, [=, this](std::error_code error, Buffer bytes) {
-    // After the horizon, the nodes' disks have the step too.
-    if (!error || context_.committed_step > context_.retention.get_logged_state().horizon)
-      return finish_read(error, std::move(bytes));
+    if (!error || !is_only_archived(step)) return finish_read(error, std::move(bytes));
     peer_reader_.read_file(name, offset, size_bytes, finish_read);
   });
 }
 
 void RecordSource::report_archive_wait(bool is_waiting) {
-  if (is_waiting && context_.committed_step > context_.retention.get_logged_state().horizon) return;
+  if (is_waiting && !is_only_archived(archive_read_step_)) return;
   if (std::exchange(is_pausing_run_, is_waiting) == is_waiting) return;
   const NodeId self = context_.messenger.get_self();
   const std::string reason = fmt::format(
       "the --archive directory has not answered a read of step {} on {} for {} s. The run continues when it does.",
-      context_.committed_step, context_.find_member(self)->name, to_seconds(kListingTimeout));
+      archive_read_step_, context_.find_member(self)->name, to_seconds(kListingTimeout));
   context_.control.report_pause(context_.view->get_epoch(), fmt::format("archive/{:x}", self),
                                 is_waiting ? reason : "");
 }

@@ -1,6 +1,9 @@
 // Finds the records from which this node restores patches: on its disk, in the archive, or on other members.
 #pragma once
 
+#include <map>
+
+#include "archive/archive_format.h"
 #include "archive/peer_archive_reader.h"
 #include "storage/record_server.h"
 
@@ -23,7 +26,7 @@ class RecordSource {
     relisting_timer_.cancel();
     peer_reader_.on_view();
   }
-  void on_commit() { archive_catalog_ = {}; }
+  void on_commit() { archive_listing_ = {}; }
   /// See ReplicaStore::Callbacks.
   void on_restored_step(Step step);
   void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
@@ -36,16 +39,28 @@ class RecordSource {
     std::size_t record_count = 0;
   };
 
+  struct ArchiveListing {
+    Step step;
+    std::map<PatchId, CatalogPointer> catalogs;  ///< For each record of this node's share.
+  };
+
+  [[nodiscard]] bool may_be_archived(Step step) const;
+  /// True if the nodes' disks need not have `step`.
+  [[nodiscard]] bool is_only_archived(Step step) const { return step <= context_.retention.get_logged_state().horizon; }
   void open_local_catalog(Step step, std::function<void(CatalogPointer)> callback);
   using ListingCallback = std::function<void(std::vector<RecordSummary>)>;
 
   /// Returns a function that passes the listing on, unless kListingTimeout has passed and an empty one took its place.
   [[nodiscard]] ListingCallback add_listing_timeout(Step step, const char* source_name,
                                                     const ListingCallback& callback);
-  void list_archived_records(Step step, PatchRange range,
-                             const std::function<void(std::vector<RecordSummary>)>& callback);
+  void list_archived_records(Step step, RecordShare share, const ListingCallback& callback);
+  /// For a record of which no disk has an intact copy. Reads the metadata of every part that may have it.
+  void search_archive(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
+  /// Passes a manifest without parts if it is unreadable.
+  void read_archive_manifest(Step step, const std::function<void(ArchiveManifest)>& callback);
+  void load_archive_catalog(Step step, std::vector<SegmentFile> files, std::function<void(CatalogPointer)> callback);
   /// Pauses the run, with the reason, while the archive does not answer. After an error, reads through other members.
-  void read_archive(const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
+  void read_archive(Step step, const std::string& name, std::uint64_t offset, std::uint64_t size_bytes,
                     Disk::ReadCallback callback);
   /// After a read error. Restarts the node if it now finds more records, and the run is paused without them.
   void repeat_listing();
@@ -55,8 +70,9 @@ class RecordSource {
   ReplicaStore& store_;
   RecordServer& server_;
   PeerArchiveReader peer_reader_;
-  std::pair<Step, CatalogPointer> archive_catalog_;  ///< Of the last listing.
-  std::size_t archive_read_count_ = 0;               ///< Unfinished ones.
+  ArchiveListing archive_listing_;
+  Step archive_read_step_;              ///< Of the last read.
+  std::size_t archive_read_count_ = 0;  ///< Unfinished ones.
   bool is_pausing_run_ = false;
   std::optional<LocalListing> last_listing_;  ///< For recovery of this epoch.
   Timer archive_timer_;

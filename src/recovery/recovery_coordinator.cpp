@@ -17,14 +17,17 @@ constexpr const char* kPauseSource = "recovery";
 /// Ranks the copies on draining members after all others.
 constexpr std::uint64_t kDrainingRankOffset = 256;
 
-/// Each member lists the archived records of an equal share of the initial patches, and of the ids between them.
-std::optional<PatchRange> find_archive_range(const Application& application, Rank rank, Rank member_count) {
-  const std::uint64_t patch_count = application.get_initial_patch_count();
-  const std::uint64_t begin = patch_count * rank / member_count;
-  const std::uint64_t end = patch_count * (rank + 1) / member_count;
-  if (begin == end) return std::nullopt;
-  return PatchRange{begin == 0 ? kAllPatches.first : application.get_initial_patch_id(begin),
-                    end == patch_count ? kAllPatches.last : application.get_initial_patch_id(end) - 1};
+/// True if the report shows that nothing of `step` is missing. It ignores the states that are on their way to a member.
+bool has_all_activations(const RecoveryReport& report, Step step, const Application& application, const View& view) {
+  std::map<PatchId, Token> tokens;
+  for (const RecoveryEntry& entry : report.entries) {
+    const PatchId patch = entry.summary.id.patch;
+    if (report.table.maps.empty() || !view.find_rank(report.table.get_map(step).find_owner(application, patch)))
+      tokens.emplace(patch, entry.summary.token);
+  }
+  Token token_sum = report.held_token_sum;
+  for (const auto& [patch, token] : tokens) token_sum += token;
+  return token_sum == kTotalToken;
 }
 
 Duration compute_patch_step_time(const CommitRecord& commit) {
@@ -83,7 +86,7 @@ void RecoveryCoordinator::on_view(const ViewPointer& view) {
   for (const ActivationSummary& sent : router.list_sent_states(step)) report.entries.push_back({sent, self});
   for (const ActivationSummary& held : engine_.get_table().list_admitted(step)) {
     if (step <= router.get_known_step()) {
-      own_activations_.emplace(held.id.patch, held);
+      if (own_activations_.emplace(held.id.patch, held).second) report.held_token_sum += held.token;
     } else {
       report.entries.push_back({held, self});
     }
@@ -113,8 +116,8 @@ void RecoveryCoordinator::report_records(RecoveryReport report) {
   if (base_step_ == Step{} || base_step_ >= final_step) return add_report(std::move(report));
 
   // A member that wrote a record holds or has sent its successor, unless that step was the final one then.
-  const RecordFilter filter{first_final_step_ == final_step,
-                            find_archive_range(context_.application, tree_.rank, view_->get_size())};
+  RecordFilter filter{first_final_step_ == final_step};
+  if (loader_.find_origin(base_step_)) filter.archive_share = {tree_.rank, view_->get_size()};
   list_records(filter, std::move(report), std::bind_front(&RecoveryCoordinator::add_report, this));
 }
 
@@ -142,7 +145,7 @@ void RecoveryCoordinator::list_reassigned_share(const std::vector<Rank>& unliste
   const auto reader_index = static_cast<Rank>(tree_.rank - (position - unlisted_ranks.begin()));
   NUDGE_CHECK(unlisted_ranks.size() < view_->get_size());
   const auto reader_count = static_cast<Rank>(view_->get_size() - unlisted_ranks.size());
-  list_records({.archive_range = find_archive_range(context_.application, reader_index, reader_count)}, {},
+  list_records({.archive_share = RecordShare{reader_index, reader_count}, .excludes_disk = true}, {},
                std::move(on_report));
 }
 
@@ -160,7 +163,11 @@ void RecoveryCoordinator::add_report(RecoveryReport report) {
 void RecoveryCoordinator::complete_reports() {
   RecoveryReport report = reports_.merge_reports({});
   std::vector<Rank> ranks = report.unlisted_ranks;
-  if (ranks.empty() || ranks.size() == view_->get_size()) return assign_tiles(std::move(report));
+  const bool needs_shares = loader_.find_origin(base_step_)
+                                ? !ranks.empty() && ranks.size() < view_->get_size()
+                                : base_step_ != Step{} && base_step_ < engine_.get_window().get_final_step() &&
+                                      !has_all_activations(report, base_step_ + 1, context_.application, *view_);
+  if (!needs_shares) return assign_tiles(std::move(report));
   std::ranges::sort(ranks);
   share_request_.send_request(std::move(ranks),
                               [this, report = std::move(report)](const RecoveryReport& shares) mutable {

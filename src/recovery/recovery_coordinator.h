@@ -37,7 +37,8 @@ class RecoveryCoordinator {
   using OrderRequest = TreeRequest<RecoveryResult, RecoveryTally, MessageTraits{Protocol::kRecovery, 4, Lane::kHalo}>;
   using ProposalRequest = TreeRequest<TileTable, BudgetReport, MessageTraits{Protocol::kRecovery, 10, Lane::kHalo}>;
   using ListingRequest = TreeRequest<std::monostate, RecoveryListing, MessageTraits{Protocol::kRecovery, 8}>;
-  /// The request has the sorted RecoveryReport::unlisted_ranks. The other members divide the whole origin.
+  /// The request has the sorted RecoveryReport::unlisted_ranks. The other members divide the whole origin, or the
+  /// archived step, which is read only if the members and their disks lack a part of it.
   using ShareRequest = TreeRequest<std::vector<Rank>, RecoveryReport, MessageTraits{Protocol::kRecovery, 12}>;
 
   void report_records(RecoveryReport report);

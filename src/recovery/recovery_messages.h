@@ -57,11 +57,14 @@ struct RecoveryReport {
   std::vector<Rank> unlisted_ranks;  ///< Of the members that cannot read their share of the origin.
   /// The size of the patches of each member that was degraded in the previous epoch too, and still has some.
   std::map<NodeId, std::uint64_t> overdue_bytes;
-  NUDGE_FIELDS(table, newest_step, entries, benchmark, spare_bytes, proposed_table, unlisted_ranks, overdue_bytes)
+  Token held_token_sum;  ///< Of the omitted activations.
+  NUDGE_FIELDS(held_token_sum, table, newest_step, entries, benchmark, spare_bytes, proposed_table, unlisted_ranks,
+               overdue_bytes)
 
   void merge_result(const RecoveryReport& other) {
     if (other.table.is_newer_than(table)) table = other.table;
     if (other.proposed_table.is_newer_than(proposed_table)) proposed_table = other.proposed_table;
+    held_token_sum += other.held_token_sum;
     newest_step = std::max(newest_step, other.newest_step);
     entries.insert(entries.end(), other.entries.begin(), other.entries.end());
     benchmark.merge_result(other.benchmark);

@@ -9,6 +9,16 @@ namespace {
 constexpr std::size_t kMaxRunningLoads = 32;
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
+/// A share of the initial patches, and of the ids between them.
+std::optional<PatchRange> find_origin_range(const Application& application, std::optional<RecordShare> share) {
+  if (!share) return std::nullopt;
+  const std::uint64_t patch_count = application.get_initial_patch_count();
+  const auto [begin, end] = share->find_indices(patch_count);
+  if (begin == end) return std::nullopt;
+  return PatchRange{begin == 0 ? kAllPatches.first : application.get_initial_patch_id(begin),
+                    end == patch_count ? kAllPatches.last : application.get_initial_patch_id(end) - 1};
+}
+
 }  // namespace
 
 void abandon_checkpoint(const EngineContext& context) {
@@ -54,7 +64,8 @@ void RerunLoader::list_records(Step step, const RecordFilter& filter,
   const std::optional<RunOrigin> origin = find_origin(step);
   if (!origin) return context_.storage.list_records(step, filter, std::move(callback));
   const auto records = std::make_shared<std::vector<RecordSummary>>();
-  dispatcher_.submit_job({[=, this] { *records = origin_source_->list_records(*origin, filter.archive_range); },
+  const std::optional<PatchRange> range = find_origin_range(context_.application, filter.archive_share);
+  dispatcher_.submit_job({[=, this] { *records = origin_source_->list_records(*origin, range); },
                           [records, callback = std::move(callback)] { callback(std::move(*records)); }});
 }
 

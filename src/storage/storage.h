@@ -25,10 +25,22 @@ struct RecordSummary {
   NUDGE_FIELDS(patch, token, hash, copy_index)
 };
 
+/// One of `count` equal parts of a step's records.
+struct RecordShare {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+
+  /// The begin and the end of this share of `item_count` items.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> find_indices(std::uint64_t item_count) const {
+    return {item_count * index / count, item_count * (index + 1) / count};
+  }
+};
+
 struct RecordFilter {
   /// Leaves out the records on the disk that a current member computed. If that is all, the disk is not read.
   bool excludes_member_writers = false;
-  std::optional<PatchRange> archive_range;  ///< Nothing is listed from the archive without it.
+  std::optional<RecordShare> archive_share;  ///< Nothing is listed from the archive without it.
+  bool excludes_disk = false;
 };
 
 /// What some activations of one commit's steps have done.
