@@ -34,7 +34,7 @@ class Case:
 CASES = {
     "blob": Case(
         "blob", f"[mesh]\nroot_patches = 5\npatch_cells = {PATCH_CELLS}\n", 2, 20, 5,
-        ["state_0", "state_1", "potential"],
+        ["state_0", "state_1", "potential", *(f"guess_correction_{number}" for number in range(1, 5))],
     ),
     "stencil_3d": Case(
         "nudge",

@@ -203,9 +203,10 @@ Simulation<2> create_simulation(const Settings& settings) {
       .time = simulation.add_scalar("time")};
   const Field prediction = add_plasma_field(simulation, "prediction", nudge::Lifetime::kStep);
   const auto add_potential_solve = [&](Field plasma) {
-    simulation.add_elliptic_solve(
-        "solve_potential",
-        {.solution = model.potential, .source = {plasma, kVorticity, -1.0}, .tolerance = settings.solver_tolerance});
+    simulation.add_elliptic_solve("solve_potential", {.solution = model.potential,
+                                                      .source = {plasma, kVorticity, -1.0},
+                                                      .tolerance = settings.solver_tolerance,
+                                                      .guess_history = settings.guess_history});
   };
 
   simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));

@@ -37,6 +37,7 @@ struct Settings {
   double max_dt = 0.1;
   double end_time = std::numeric_limits<double>::max();  ///< Later steps do not advance the time.
   double solver_tolerance = 1e-5;
+  int guess_history = 2;
   PlasmaFunction initial_state;
   PlasmaFunction source;  ///< Optional. Added to the right-hand sides.
 };

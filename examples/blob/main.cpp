@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
         .cfl_number = input.get_number("time.cfl_number", defaults.cfl_number, 0.01, 0.8),
         .max_dt = input.get_number("time.max_dt", defaults.max_dt, 1e-12),
         .solver_tolerance = input.get_number("solver.tolerance", defaults.solver_tolerance, 1e-12, 0.1),
+        .guess_history = input.get_integer("solver.guess_history", defaults.guess_history, 0, 8),
     };
     const double amplitude = input.get_number("blob.amplitude", 1);
     const double radius = input.get_number("blob.radius", 1, 1e-6);

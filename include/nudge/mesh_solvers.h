@@ -78,6 +78,15 @@ struct EllipticProblem {
   /// For a plane that is solved by Fourier modes: the derivatives along its periodic axis are exact for each mode, and
   /// not differences. The step fails if the plane needs multigrid.
   bool is_spectral = false;
+  /// From 0 to 8. Multigrid keeps this many of its earlier corrections to the guess in persistent fields, and starts
+  /// from the combination of them and the guess that has the smallest residual. That saves cycles if u changes
+  /// smoothly.
+  int guess_history = 0;
+  /// For a preconditioner: after max_cycle_count cycles the solve ends with what it has, and does not fail the step.
+  bool accepts_unconverged = false;
+  /// Its value in a cell next to a wall is added to the ghost value of the wall function, in this solve only. With
+  /// reflect_odd, twice a field makes u equal to that field at the walls.
+  std::optional<Operand> wall_offset;
 };
 
 /// lower u(i - 1) + diagonal u(i) + upper u(i + 1) = source, on every line of cells along `axis`. The equations

@@ -127,7 +127,7 @@ void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task) c
 }
 
 void AxisSumOperation::write_result(const PatchStage& stage, TaskContext& task) const {
-  ArrayUnpacker reply = get_tree(stage).receive_reply(task);
+  ArrayUnpacker reply = get_tree(stage).receive_reply(task).own;
   for (std::size_t member = 0; member < get_batch_size(); ++member) {
     const ConstArray totals = get_grid().broadcast_profile(reply.read_array().data());
     const MutableArray result = get_member<AxisSumOperation>(member).open_result(stage, task);

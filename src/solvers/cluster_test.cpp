@@ -76,6 +76,35 @@ TEST(Solvers, TestsOfTheTrueResidualMatchTheReferenceUnderFaults) {
   expect_reference_under_faults(mesh.simulation);
 }
 
+TEST(Solvers, PredictedGuessesAndKeptSetupsMatchTheReferenceUnderFaults) {
+  Simulation<2> simulation({.root_patches = {3, 1},
+                            .max_level = 2,
+                            .boundaries = {Boundary::kWall, Boundary::kPeriodic},
+                            .patch_shape = {8, 12},
+                            .refined_axes = {true, false}});
+  const Field b = simulation.add_field("b");
+  const Field potential =
+      simulation.add_field("potential", {.prolongation = Prolongation::kQuadratic, .wall = reflect_odd});
+  simulation.set_initializer([=](Region& region) {
+    region.for_each_cell([&, values = region.write(b)](const Index& cell) {
+      values(cell) = 1 + get_noise(region.get_geometry().get_cell_center(cell));
+    });
+  });
+  simulation.set_refinement_criterion(create_random_criterion(1));
+  const Operand source(
+      b, 0, [](const GlobalState& globals) { return 1.0 + globals.get_attempt() + globals.get_step().value; });
+  const auto add_solves = [&] {
+    simulation.add_elliptic_solve(
+        "multigrid", {.solution = potential, .source = source, .b = {b}, .tolerance = 1e-3, .guess_history = 2});
+    simulation.add_elliptic_solve(
+        "again", {.solution = potential, .source = source, .b = {b}, .tolerance = 1e-2, .guess_history = 1});
+    simulation.add_elliptic_solve("modes", {.solution = potential, .source = source});
+  };
+  simulation.add_retry(add_solves, [](Control& control) { return control.get_attempt() == 0; });
+  EXPECT_GT(run_simulation(simulation, 3, true).back().patches.size(), 3);
+  expect_reference_under_faults(simulation);
+}
+
 TEST(Solvers, BatchesOfComponentsMatchTheReferenceUnderFaults) {
   Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 8, .max_level = 2});
   const Field state = simulation.add_field("state", {.halo_width = 1, .component_count = 2});

@@ -139,8 +139,8 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
     state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{}));
     return index;
   }
-  if (const std::optional<std::uint32_t> parameter = plan_next_stage(stage, patch)) {
-    state.front() = std::bit_cast<std::uint64_t>(Progress{get_progress(stage).stage_index + 1, *parameter});
+  if (const std::optional<std::uint64_t> parameter = plan_next_stage(stage, patch)) {
+    state.front() = std::bit_cast<std::uint64_t>(Progress{get_progress(stage).stage_index + 1U, *parameter});
     return index;
   }
   if (ends_batch()) clear_work_blocks(patch);

@@ -45,8 +45,8 @@ class CollectiveOperation : public Operation {
  protected:
   /// The part of the operation's state that its stages are built from.
   struct Progress {
-    std::uint32_t stage_index = 0;
-    std::uint32_t parameter = 0;  ///< From the previous stage's plan_next_stage.
+    std::uint64_t stage_index : 16 = 0;
+    std::uint64_t parameter : 48 = 0;  ///< From the previous stage's plan_next_stage.
   };
   static constexpr int kMaxStageCount = 1 << kMaxLevel;
   /// Operations of one type on related components, whose results nothing uses before the last of them has run. Each
@@ -54,7 +54,7 @@ class CollectiveOperation : public Operation {
   using Batch = std::vector<const CollectiveOperation*>;
 
   /// Returns the parameter of a further stage, or nothing to end the operation.
-  virtual std::optional<std::uint32_t> plan_next_stage(PatchStage& /*stage*/, PatchEditor& /*patch*/) const {
+  virtual std::optional<std::uint64_t> plan_next_stage(PatchStage& /*stage*/, PatchEditor& /*patch*/) const {
     return std::nullopt;
   }
 

@@ -127,7 +127,7 @@ void ConductingLines::pack_ends(const PatchStage& stage, const Box& slice, std::
     const bool is_uniform = std::ranges::adjacent_find(lines, std::not_equal_to{}) == lines.end();
     record.append_array(is_uniform ? lines.first(1) : lines);
   };
-  record.append_array(stage.get_links());
+  pack_face_links(stage, 1U << layout_.axis, record);
   record.append_value(stage.get_location().level);
   pack_row(first_couplings_ + last_row_);
   for (const bool is_upper : {false, true}) {

@@ -20,7 +20,7 @@ void subtract_plane_multiples(const PatchGrid& grid, std::span<const double> fac
 
 }  // namespace
 
-void ConstantModes::pack_modes(const PatchStage& stage, const PatchGrid& grid, std::span<const double> conductances,
+void ConstantModes::pack_modes(const PatchStage& stage, const PatchGrid& grid, std::span<const double> row_sums,
                                std::span<const PlaneKind> plane_kinds, std::span<const double> source_means,
                                std::span<const double> volume_weights, ArrayPacker& packer) {
   std::vector<double> constants;
@@ -30,16 +30,15 @@ void ConstantModes::pack_modes(const PatchStage& stage, const PatchGrid& grid, s
     constants[plane] = source_means[plane];
   }
   std::vector<double> weights;
-  if (!constants.empty() || !volume_weights.empty()) {
-    std::vector<double> copy(conductances.begin(), conductances.end());
-    std::span<double> storage = copy;
-    weights = compute_row_sums(stage, {grid, false, storage});
+  if (!constants.empty() || (!plane_kinds.empty() && !volume_weights.empty())) {
+    append_values(weights, row_sums);
     const double cell_volume = stage.get_geometry().get_cell_volume();
     for_each_cell_and_plane(grid, [&](std::size_t cell, int plane) {
       if (plane_kinds[plane] != PlaneKind::kSingular) return;
       weights[cell] = volume_weights.empty() ? cell_volume : cell_volume * volume_weights[cell];
     });
   }
+  packer.append_array(source_means);
   packer.append_array(constants);
   packer.append_array(weights);
 }

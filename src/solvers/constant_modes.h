@@ -11,14 +11,15 @@ namespace nudge::mesh {
 
 class ConstantModes {
  public:
-  /// `conductances` is the storage of the Conductances. `plane_kinds` and `source_means` are those of
+  /// `row_sums` is compute_row_sums. `plane_kinds` and `source_means` are those of
   /// ProblemProperties. `volume_weights` is empty unless they are applied.
-  static void pack_modes(const PatchStage& stage, const PatchGrid& grid, std::span<const double> conductances,
+  static void pack_modes(const PatchStage& stage, const PatchGrid& grid, std::span<const double> row_sums,
                          std::span<const PlaneKind> plane_kinds, std::span<const double> source_means,
                          std::span<const double> volume_weights, ArrayPacker& packer);
   ConstantModes(const PatchStage& stage, const PatchGrid& grid, ArrayUnpacker& unpacker)
       : grid_(grid),
         cell_volume_(stage.get_geometry().get_cell_volume()),
+        source_means_(unpacker.read_array()),
         constants_(unpacker.read_array()),
         weights_(unpacker.read_array()) {}
 
@@ -27,6 +28,7 @@ class ConstantModes {
   [[nodiscard]] std::vector<double> integrate_planes(const ConstArray& values) const;
   /// Subtracts the weights, times each plane's element of `factors`, which may be empty.
   void subtract_weights(std::span<const double> factors, std::span<double> values) const;
+  void subtract_source_means(std::span<double> sources) const { subtract_weights(source_means_, sources); }
   /// Adds `factor` times the constant of each nearly singular plane.
   void add_constants(double factor, const MutableArray& values) const {
     subtract_from_planes(grid_, constants_, -factor, values);
@@ -35,6 +37,7 @@ class ConstantModes {
  private:
   PatchGrid grid_;
   double cell_volume_;
+  std::span<const double> source_means_;
   std::span<const double> constants_;  ///< Empty if no plane is nearly singular.
   std::span<const double> weights_;    ///< Empty if all are the cell volume.
 };

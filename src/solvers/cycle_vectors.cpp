@@ -81,26 +81,9 @@ TraceSource create_trace_receiver(TaskContext& task, MessageChannel channel) {
   };
 }
 
-void CycleVectors::compute_image(const TraceSource& get_trace, std::span<double> image) const {
-  const HierarchyLevel level = hierarchy_.get_level(0);
-  const MutableArray correction = get_correction(0);
-  std::span<const double> remaining_weights = level.interface_weights;
-  // Adding (ghost - cell) to the cell's value would round it, so the flux would differ from the finer neighbor's by
-  // epsilon times the conductance times u. The operator is applied to these differences separately.
-  std::vector<double> differences;
-  for_each_interface(stage_, level.grid, [&](const Link& link, const PatchInterface& interface) {
-    const std::span<const double> weights = take_prefix(remaining_weights, interface.count_faces());
-    if (!link.is_finer()) return interface.fill_ghosts(get_trace(link), weights, correction);
-    interface.reset_ghosts(correction);
-    differences.resize(level.grid.count_padded_cells());
-    interface.add_ghost_differences(get_trace(link), weights, correction, level.grid.view_padded(differences.data()));
-  });
-  level.stencil.apply_operator(correction, view_dense(image.data(), level.grid.extents));
-  if (differences.empty()) return;
-  std::vector<double> outflows(image.size());
-  level.stencil.apply_operator(level.grid.view_padded(differences.data()),
-                               view_dense(outflows.data(), level.grid.extents));
-  add_multiple(1, outflows, image.data());
+void CycleVectors::compute_image(const TraceSource& get_trace) const {
+  mesh::compute_image(stage_, hierarchy_.get_level(0), get_trace, get_correction(0),
+                      write_values(task_, blocks_.image));
 }
 
 void CycleVectors::fill_ghosts(int level, const TraceSource& get_trace) const {
@@ -110,7 +93,7 @@ void CycleVectors::fill_ghosts(int level, const TraceSource& get_trace) const {
   for_each_interface(stage_, grid,
                      [&](const Link&, const PatchInterface& interface) { interface.reset_ghosts(correction); });
   for_each_interface(stage_, grid, [&](const Link& link, const PatchInterface& interface) {
-    interface.fill_ghosts(get_trace(link), take_prefix(weights, interface.count_faces()), correction);
+    interface.fill_ghosts(get_trace(link), take_prefix(weights, interface.count_weights()), correction);
   });
 }
 

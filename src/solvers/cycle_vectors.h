@@ -26,18 +26,13 @@ struct CycleSegment {
 [[nodiscard]] int count_cycle_segments(int gathered_index);
 [[nodiscard]] CycleSegment get_cycle_segment(int gathered_index, int segment_index);
 
-/// Returns the neighbor's trace, and is called for each interface in order.
-using TraceSource = std::function<std::span<const double>(const Link&)>;
 [[nodiscard]] TraceSource create_trace_receiver(TaskContext& task, MessageChannel channel);
 
 /// Each function accesses only the blocks of the levels that it names.
 class CycleVectors {
  public:
   CycleVectors(const PatchStage& stage, TaskContext& task, const CycleBlocks& blocks, const PatchGrid& grid)
-      : stage_(stage),
-        task_(task),
-        blocks_(blocks),
-        hierarchy_(grid, ArrayUnpacker(task.read_block(blocks.hierarchy))) {}
+      : stage_(stage), task_(task), blocks_(blocks), hierarchy_(grid, task.read_block(blocks.hierarchy)) {}
 
   [[nodiscard]] const PatchHierarchy& get_hierarchy() const { return hierarchy_; }
   void allocate_coarse_vectors() const;
@@ -52,8 +47,8 @@ class CycleVectors {
   /// Runs `segment` and sends the new traces. `source_block` holds level 0's source.
   void run_segment(const CycleSegment& segment, BlockId source_block, MessageChannel channel) const;
   void fill_ghosts(int level, const TraceSource& get_trace) const;
-  /// Sets `image` to the operator times the correction of level 0, whose ghost cells it overwrites.
-  void compute_image(const TraceSource& get_trace, std::span<double> image) const;
+  /// Sets the image to the operator times the correction of level 0, whose ghost cells it overwrites.
+  void compute_image(const TraceSource& get_trace) const;
 
  private:
   /// The number of values of coarse_vectors before those of `level`.

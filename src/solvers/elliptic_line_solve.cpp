@@ -6,7 +6,7 @@ namespace nudge::mesh {
 
 void EllipticLineSolve::load_equations(const PatchStage& stage, const TaskContext& task,
                                        std::span<double> storage) const {
-  const std::vector<WallSide> walls = evaluate_walls(stage);
+  const std::vector<WallSide> walls = evaluate_walls(stage, task);
   const ScratchConductances conductances(get_grid());
   const SourceFactors factors = discretize_operator(stage, task, walls, conductances);
   ConductingLines lines(storage, get_layout());

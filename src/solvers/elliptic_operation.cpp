@@ -32,6 +32,7 @@ EllipticOperation::EllipticOperation(Program& program, std::string operation_nam
   check_range(name, "max_cycle_count", problem.max_cycle_count, 1, kMaxStageCount - 4);
   add_operand(program, "the source", problem.source);
   add_operand(program, "a", problem.a);
+  if (problem.wall_offset) add_operand(program, "wall_offset", *problem.wall_offset);
   get_grid().for_each_axis([&](int axis) { add_operand(program, "b", get_b(axis), axis); });
   std::vector<Operand> operands{problem.solution.field, problem.source, problem.a};
   operands.insert(operands.end(), problem.b.begin(), problem.b.end());
@@ -135,12 +136,20 @@ void EllipticOperation::discretize_b(const PatchStage& stage, const TaskContext&
   });
 }
 
-std::vector<WallSide> EllipticOperation::evaluate_walls(const PatchStage& stage) const {
+std::vector<WallSide> EllipticOperation::evaluate_walls(const PatchStage& stage, const TaskContext& task) const {
   std::vector<WallSide> walls;
   get_grid().for_each_side([&](int axis, bool is_upper) {
     if (!stage.program.topology.touches_wall(stage.get_location(), axis, is_upper)) return;
     walls.push_back({axis, is_upper, list_wall_conditions(stage, axis, is_upper)});
   });
+  if (walls.empty() || !problem_.wall_offset) return walls;
+  const ScratchArray offsets(get_grid().extents);
+  load_operand(stage, task, "wall_offset", *problem_.wall_offset, offsets.get_array());
+  for (WallSide& wall : walls) {
+    wall.conditions.resize(get_grid().count_layer_cells(wall.axis), wall.conditions.front());
+    const auto cells = offsets.get_array().get_layer(wall.axis, wall.is_upper);
+    cells.for_each_element([&](int p, int q, int cell) { wall.conditions[cell].offset += cells(p, q); });
+  }
   return walls;
 }
 

@@ -35,13 +35,9 @@ class EllipticOperation : public CollectiveOperation {
  protected:
   [[nodiscard]] const EllipticProblem& get_problem() const { return problem_; }
 
-  /// The volume_weight of each cell, or nothing unless it is applied.
-  [[nodiscard]] std::vector<double> evaluate_applied_weights(const PatchStage& stage) const {
-    return weight_.is_applied() ? weight_.evaluate_cells(stage) : std::vector<double>();
-  }
   [[noreturn]] void throw_spectral_error() const;
 
-  [[nodiscard]] std::vector<WallSide> evaluate_walls(const PatchStage& stage) const;
+  [[nodiscard]] std::vector<WallSide> evaluate_walls(const PatchStage& stage, const TaskContext& task) const;
   /// Returns all that discretize_operator depends on, as the key of a setup.
   [[nodiscard]] ArrayPacker describe_operator(const PatchStage& stage, const TaskContext& task,
                                               std::span<const WallSide> walls) const;

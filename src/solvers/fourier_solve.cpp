@@ -66,7 +66,7 @@ CachedSetup<FourierSolve::ModeSetup> FourierSolve::get_mode_setup(const PatchSta
 }
 
 void FourierSolve::reduce_modes(const PatchStage& stage, TaskContext& task) const {
-  const std::vector<WallSide> walls = evaluate_walls(stage);
+  const std::vector<WallSide> walls = evaluate_walls(stage, task);
   const CachedSetup<ModeSetup> setup = get_mode_setup(stage, task, walls);
   const std::span<double> amplitudes = write_values(task, amplitudes_block_);
   ArrayPacker record;
@@ -133,11 +133,11 @@ void FourierSolve::solve_mode_ends(const PatchStage& stage, TaskContext& task) c
 }
 
 void FourierSolve::substitute_modes(const PatchStage& stage, TaskContext& task) const {
-  ArrayUnpacker reply = get_tree(stage).receive_reply(task);
-  const auto bounds = reply.read_value<SolutionBounds>();
-  const std::span<const double> ends = reply.read_array();
+  GatherReply reply = get_tree(stage).receive_reply(task);
+  const auto bounds = reply.common.read_value<SolutionBounds>();
+  const std::span<const double> ends = reply.own.read_array();
   if (ends.empty()) return;
-  const CachedSetup<ModeSetup> setup = get_mode_setup(stage, task, evaluate_walls(stage));
+  const CachedSetup<ModeSetup> setup = get_mode_setup(stage, task, evaluate_walls(stage, task));
   get_cache().end_solve(stage);
   const MutableArray result = open_result(stage, task);
   {

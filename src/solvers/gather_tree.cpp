@@ -1,4 +1,4 @@
-// A message in either direction holds the records or replies of one subtree, in preorder.
+// A message holds the summary or the common reply, and then the records or the own replies of one subtree, in preorder.
 #include "solvers/gather_tree.h"
 
 #include <cmath>
@@ -9,22 +9,43 @@ namespace {
 /// Up to this many messages cost the root less time than a further hop between machines.
 constexpr std::size_t kMaxDirectMemberCount = 256;
 
-void pack_record(const GatheredRecord& record, ArrayPacker& message) {
-  message.append_array(std::array{record.patch.value, record.child_count});
-  message.append_array(record.bytes);
+/// Precedes the bytes of a record or reply.
+struct RecordHeader {
+  PatchId patch;
+  std::uint32_t child_count = 0;
+  std::uint32_t word_count = 0;
+};
+
+GatheredRecord take_record(ConstBytes& bytes) {
+  const RecordHeader header = view_as<RecordHeader>(take_prefix(bytes, sizeof(RecordHeader))).front();
+  return {header.patch, header.child_count, take_prefix(bytes, header.word_count * sizeof(std::uint64_t))};
 }
 
-GatheredRecord unpack_record(ArrayUnpacker& message) {
-  const auto header = message.read_array<std::uint64_t>();
-  return {{header[0]}, header[1], message.read_array<std::byte>()};
-}
-
-ConstBytes unpack_subtree(ArrayUnpacker& message) {
-  const ConstBytes bytes = message.get_unread_bytes();
-  for (std::uint64_t pending_count = 1; pending_count > 0; --pending_count) {
-    pending_count += unpack_record(message).child_count;
+ConstBytes take_subtree(ConstBytes& bytes) {
+  const ConstBytes start = bytes;
+  for (std::uint64_t pending_count = 1; pending_count > 0 && !bytes.empty(); --pending_count) {
+    pending_count += take_record(bytes).child_count;
   }
-  return bytes.first(bytes.size() - message.get_unread_bytes().size());
+  return start.first(start.size() - bytes.size());
+}
+
+void append_header(ArrayPacker& message, PatchId patch, std::size_t child_count, std::size_t word_count) {
+  const RecordHeader header{patch, static_cast<std::uint32_t>(child_count), static_cast<std::uint32_t>(word_count)};
+  message.append_bytes(std::as_bytes(std::span(&header, 1)));
+}
+
+ConstBytes skip_first_array(ConstBytes message) {
+  ArrayUnpacker arrays(message);
+  arrays.read_array<std::byte>();
+  return arrays.get_unread_bytes();
+}
+
+/// Sends the concatenation of `parts`.
+void send_parts(TaskContext& task, PatchId destination, MessageTag tag, std::span<const ConstBytes> parts) {
+  std::size_t size_bytes = 0;
+  for (const ConstBytes part : parts) size_bytes += part.size();
+  std::byte* payload = task.send(destination, tag, size_bytes).data();
+  for (const ConstBytes part : parts) payload = std::copy_n(part.data(), part.size(), payload);
 }
 
 }  // namespace
@@ -58,13 +79,16 @@ void GatherTree::declare_record(StageBuilder& builder) const {
   for (const std::uint64_t child : children_) builder.receives({child}, tag_);
 }
 
-void GatherTree::send_record(TaskContext& task, const ArrayPacker& record) const {
-  ArrayPacker message;
-  pack_record({patch_, children_.size(), record.get_bytes()}, message);
+void GatherTree::send_message(TaskContext& task, ConstBytes summary, const ArrayPacker* record) const {
+  ArrayPacker start;
+  start.append_array(summary);
+  if (record == nullptr) return send_bytes(task, parent_, tag_, start.get_bytes());
+  append_header(start, patch_, children_.size(), record->get_bytes().size() / sizeof(std::uint64_t));
+  std::vector parts{start.get_bytes(), record->get_bytes()};
   if (!is_root()) {
-    for (const std::uint64_t child : children_) message.append_bytes(task.receive({child}, tag_));
+    for (const std::uint64_t child : children_) parts.push_back(skip_first_array(task.receive({child}, tag_)));
   }
-  send_bytes(task, parent_, tag_, message.get_bytes());
+  send_parts(task, parent_, tag_, parts);
 }
 
 void GatherTree::declare_answer(StageBuilder& builder) const {
@@ -73,34 +97,36 @@ void GatherTree::declare_answer(StageBuilder& builder) const {
 }
 
 std::vector<GatheredRecord> GatherTree::receive_records(const TaskContext& task) const {
-  ArrayUnpacker own_message(task.receive(patch_, tag_));
-  std::vector<GatheredRecord> records{unpack_record(own_message)};
-  for (const std::uint64_t child : children_) {
-    ArrayUnpacker message(task.receive({child}, tag_));
-    while (!message.is_at_end()) records.push_back(unpack_record(message));
-  }
+  std::vector<GatheredRecord> records;
+  const auto add_records = [&](PatchId sender) {
+    for (ConstBytes bytes = skip_first_array(task.receive(sender, tag_)); !bytes.empty();) {
+      records.push_back(take_record(bytes));
+    }
+  };
+  add_records(patch_);
+  for (const std::uint64_t child : children_) add_records({child});
   return records;
 }
 
 void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
                               std::span<const std::vector<double>> arrays) const {
-  ArrayPacker reply;
   ArrayPacker message;
+  std::size_t word_count = arrays.size();
+  for (const std::span<const double> values : arrays) word_count += values.size() / records.size();
+  std::size_t index = 0;
   // The root's own reply, and then each child's subtree.
-  for (std::size_t index = 0; index < records.size();) {
-    const PatchId destination = records[index].patch;
+  for (std::size_t receiver = 0; receiver <= children_.size(); ++receiver) {
     message.clear();
-    for (std::size_t end = index + 1; index < end; ++index) {
-      reply.clear();
-      reply.append_bytes(common.get_bytes());
+    message.append_array(common.get_bytes());
+    for (std::size_t end = index + 1; index < end && !arrays.empty(); ++index) {
+      append_header(message, records[index].patch, records[index].child_count, word_count);
       for (const std::span<const double> values : arrays) {
         const std::size_t part_size = values.size() / records.size();
-        reply.append_array(values.subspan(index * part_size, part_size));
+        message.append_array(values.subspan(index * part_size, part_size));
       }
-      pack_record({records[index].patch, records[index].child_count, reply.get_bytes()}, message);
       if (index > 0) end += records[index].child_count;
     }
-    send_bytes(task, destination, tag_ + 1, message.get_bytes());
+    send_bytes(task, receiver == 0 ? patch_ : PatchId{children_[receiver - 1]}, tag_ + 1, message.get_bytes());
   }
 }
 
@@ -110,11 +136,16 @@ void GatherTree::declare_reply(StageBuilder& builder) const {
   for (const std::uint64_t child : children_) builder.sends({child}, tag_ + 1);
 }
 
-ArrayUnpacker GatherTree::receive_reply(TaskContext& task) const {
-  ArrayUnpacker message(task.receive(parent_, tag_ + 1));
-  const ArrayUnpacker reply(unpack_record(message).bytes);
+GatherReply GatherTree::receive_reply(TaskContext& task) const {
+  const ConstBytes message = task.receive(parent_, tag_ + 1);
+  ConstBytes replies = skip_first_array(message);
+  const ConstBytes common = message.first(message.size() - replies.size());
+  const GatherReply reply{ArrayUnpacker(ArrayUnpacker(common).read_array<std::byte>()),
+                          ArrayUnpacker(replies.empty() ? replies : take_record(replies).bytes)};
   if (is_root()) return reply;
-  for (const std::uint64_t child : children_) send_bytes(task, {child}, tag_ + 1, unpack_subtree(message));
+  for (const std::uint64_t child : children_) {
+    send_parts(task, {child}, tag_ + 1, std::array{common, take_subtree(replies)});
+  }
   return reply;
 }
 

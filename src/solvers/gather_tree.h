@@ -1,6 +1,9 @@
 // A round trip over a shallow tree of patches: each sends a record to the tree's root, and gets a reply from it.
 // An inner patch relays within the tasks that produce its record and use its reply. The root answers in a further task,
 // so that its own record is ready when the others arrive.
+//
+// A patch can also send a summary, which each inner patch combines with those of its subtree. It is of a type with a
+// constructor from an ArrayUnpacker, `void add_summary(const Summary&)` and `void pack_summary(ArrayPacker&) const`.
 #pragma once
 
 #include <span>
@@ -25,6 +28,11 @@ struct GatheredRecord {
   ConstBytes bytes;
 };
 
+struct GatherReply {
+  ArrayUnpacker common;
+  ArrayUnpacker own;  ///< The patch's part of each array.
+};
+
 class GatherTree {
  public:
   /// Uses `tag` and `tag` + 1.
@@ -37,21 +45,44 @@ class GatherTree {
 
   /// For the task that calls send_record.
   void declare_record(StageBuilder& builder) const;
-  void send_record(TaskContext& task, const ArrayPacker& record) const;
+  void send_record(TaskContext& task, const ArrayPacker& record) const { send_message(task, {}, &record); }
+  /// Replaces send_record. If `record` is null, it must be so on all patches.
+  template <typename Summary>
+  void send_summary(TaskContext& task, Summary summary, const ArrayPacker* record = nullptr) const {
+    if (!is_root()) add_child_summaries(task, summary);
+    ArrayPacker packed;
+    summary.pack_summary(packed);
+    send_message(task, packed.get_bytes(), record);
+  }
 
   /// For the root's task that calls receive_records and send_replies.
   void declare_answer(StageBuilder& builder) const;
   /// Returns the records of all patches, in an order that depends only on the mesh.
   [[nodiscard]] std::vector<GatheredRecord> receive_records(const TaskContext& task) const;
-  /// A reply has the arrays of `common`, and then its record's equal part of each of `arrays`.
+  template <typename Summary>
+  [[nodiscard]] Summary receive_summary(const TaskContext& task) const {
+    Summary summary(open_summary(task, patch_));
+    add_child_summaries(task, summary);
+    return summary;
+  }
+  /// Each patch gets `common`, and its record's equal part of each of `arrays`. Without those, `records` may be empty.
   void send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
                     std::span<const std::vector<double>> arrays) const;
 
   /// For the task that calls receive_reply.
   void declare_reply(StageBuilder& builder) const;
-  [[nodiscard]] ArrayUnpacker receive_reply(TaskContext& task) const;
+  [[nodiscard]] GatherReply receive_reply(TaskContext& task) const;
 
  private:
+  [[nodiscard]] ArrayUnpacker open_summary(const TaskContext& task, PatchId sender) const {
+    return ArrayUnpacker(ArrayUnpacker(task.receive(sender, tag_)).read_array<std::byte>());
+  }
+  template <typename Summary>
+  void add_child_summaries(const TaskContext& task, Summary& summary) const {
+    for (const std::uint64_t child : children_) summary.add_summary(Summary(open_summary(task, {child})));
+  }
+  void send_message(TaskContext& task, ConstBytes summary, const ArrayPacker* record) const;
+
   PatchId patch_;
   PatchId parent_;
   std::span<const std::uint64_t> children_;

@@ -30,11 +30,20 @@ void pack_level_record(const PatchStage& stage, const Conductances& level,
       couplings.push_back({numbers[cell], numbers[shift_index(cell, axis, -1)], level.faces[axis][cell]});
     });
   });
-  record.append_array(stage.get_links());
   record.append_array(compute_row_sums(stage, level));
   record.append_array(couplings);
   record.append_array(interface_conductances);
   record.append_array(interface_weights);
+}
+
+ConstBytes take_level_record(ConstBytes& record) {
+  ArrayUnpacker arrays(record);
+  arrays.read_array<Link>();
+  arrays.read_array();
+  arrays.read_array<Coupling>();
+  arrays.read_array();
+  arrays.read_array();
+  return take_prefix(record, record.size() - arrays.get_unread_bytes().size());
 }
 
 struct GatheredLevel::Equations {
@@ -44,14 +53,14 @@ struct GatheredLevel::Equations {
   std::span<const double> interface_conductances;
 };
 
-void GatheredLevel::pack_system(std::span<GatheredRecord> records, ArrayPacker& system) const {
+void GatheredLevel::pack_system(std::span<const GatheredRecord> records, ArrayPacker& system) const {
   const std::vector<GatheredLink> links = match_links(records, grid_.axes);
   std::vector<double> masses;
   std::vector<Coupling> inner_couplings;
   std::vector<Coupling> couplings;
   std::vector<double> conductances;
   std::vector<double> weights;
-  for (GatheredRecord& record : records) {
+  for (const GatheredRecord& record : records) {
     ArrayUnpacker arrays(record.bytes);
     arrays.read_array<Link>();
     const auto first_row = static_cast<int>(masses.size());
@@ -63,7 +72,6 @@ void GatheredLevel::pack_system(std::span<GatheredRecord> records, ArrayPacker& 
     }
     append_values(conductances, arrays.read_array());
     append_values(weights, arrays.read_array());
-    record.bytes = arrays.get_unread_bytes();
   }
   const std::vector<int> numbers = number_cells(masses.size());
   const auto for_each_adjacent_row = [&](const GatheredLink& entry, const auto& function) {
@@ -141,7 +149,7 @@ std::vector<double> GatheredLevel::solve_system(ArrayUnpacker system, std::span<
     const GatheredLink& reverse = links[entry.reverse_index];
     trace.resize(interface.count_faces());
     get_interface(reverse).compute_trace(view_patch(reverse.record_index), trace);
-    interface.fill_ghosts(trace, take_prefix(weights, trace.size()), view_patch(entry.record_index));
+    interface.fill_ghosts(trace, take_prefix(weights, interface.count_weights()), view_patch(entry.record_index));
   }
   return padded;
 }

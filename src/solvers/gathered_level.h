@@ -8,18 +8,20 @@
 
 namespace nudge::mesh {
 
-/// A patch's part of the system. The two spans have a value for each face of each interface.
+/// A patch's part of the system. It follows pack_face_links. The two spans have the values of all interfaces.
 void pack_level_record(const PatchStage& stage, const Conductances& level,
                        std::span<const double> interface_conductances, std::span<const double> interface_weights,
                        ArrayPacker& record);
+
+/// Removes the links and the arrays of pack_level_record from the front of `record`, and returns them.
+ConstBytes take_level_record(ConstBytes& record);
 
 class GatheredLevel {
  public:
   GatheredLevel(const Topology& topology, const PatchGrid& grid)
       : grid_(grid), refined_axes_(get_refined_axes(topology)) {}
 
-  /// Removes the arrays of pack_level_record from the front of each record.
-  void pack_system(std::span<GatheredRecord> records, ArrayPacker& system) const;
+  void pack_system(std::span<const GatheredRecord> records, ArrayPacker& system) const;
   /// Returns an approximate solution, with each patch's ghost cells. The algebraic cycle omits the interpolation along
   /// coarse-fine interfaces. With `uses_gmres` it preconditions an iteration on the equations that include it.
   [[nodiscard]] std::vector<double> solve_system(ArrayUnpacker system, std::span<const double> sources,

@@ -81,15 +81,24 @@ void PatchInterface::fill_ghosts(std::span<const double> neighbor_trace, std::sp
   if (!is_neighbor_finer_) {
     return for_each_face(values, -1, [&](double& ghost, int face) { ghost = neighbor_trace[face]; });
   }
-  add_ghost_differences(neighbor_trace, weights, values, values);
+  add_trace_differences(neighbor_trace, weights, 1, values, -1, values);
 }
 
-void PatchInterface::add_ghost_differences(std::span<const double> neighbor_trace, std::span<const double> weights,
-                                           const ConstArray& values, const MutableArray& target) const {
+void PatchInterface::add_trace_differences(std::span<const double> neighbor_trace, std::span<const double> weights,
+                                           double sign, const ConstArray& values, int depth,
+                                           const MutableArray& target) const {
   std::vector<double> trace(count_faces());
   compute_trace(values, trace);
-  for_each_face(target, -1,
-                [&](double& ghost, int face) { ghost += weights[face] * (neighbor_trace[face] - trace[face]); });
+  for_each_face(target, depth,
+                [&](double& sum, int face) { sum += sign * weights[face] * (neighbor_trace[face] - trace[face]); });
+}
+
+void pack_face_links(const PatchStage& stage, AxisSet axes, ArrayPacker& record) {
+  std::vector<Link> links;
+  links.reserve(stage.get_links().size());
+  std::ranges::copy_if(stage.get_links(), std::back_inserter(links),
+                       [&](const Link& link) { return is_face_along(link, axes); });
+  record.append_array(links);
 }
 
 std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes) {

@@ -7,7 +7,7 @@
 
 #include <span>
 
-#include "mesh/topology.h"
+#include "mesh/patch_stage.h"
 #include "solvers/gather_tree.h"
 #include "solvers/grid.h"
 #include "solvers/solution_bounds.h"
@@ -21,6 +21,8 @@ class PatchInterface {
   PatchInterface(const PatchGrid& grid, AxisSet refined_axes, const Link& link);
 
   [[nodiscard]] std::size_t count_faces() const { return static_cast<std::size_t>(extents_[0]) * extents_[1]; }
+  /// The number of `weights` that fill_ghosts reads.
+  [[nodiscard]] std::size_t count_weights() const { return is_neighbor_finer_ ? count_faces() : 0; }
   /// The share of one face in the side of a cell of this patch, and of the neighbor.
   [[nodiscard]] double get_own_share() const { return is_neighbor_finer_ ? fine_share_ : 1; }
   [[nodiscard]] double get_neighbor_share() const { return is_neighbor_coarser_ ? fine_share_ : 1; }
@@ -51,9 +53,9 @@ class PatchInterface {
   /// each face's share in that conductance, and is read only if the neighbor is finer.
   void fill_ghosts(std::span<const double> neighbor_trace, std::span<const double> weights,
                    const MutableArray& values) const;
-  /// For a finer neighbor: adds this link's part of (ghost - cell) of `values` to the ghost cells of `target`.
-  void add_ghost_differences(std::span<const double> neighbor_trace, std::span<const double> weights,
-                             const ConstArray& values, const MutableArray& target) const;
+  /// Adds sign * weights * (neighbor_trace - trace of `values`) of each face to the cell of `target` at `depth`.
+  void add_trace_differences(std::span<const double> neighbor_trace, std::span<const double> weights, double sign,
+                             const ConstArray& values, int depth, const MutableArray& target) const;
 
  private:
   /// The interpolation term of face (p, q) along the tangential axis `slot`.
@@ -79,6 +81,8 @@ struct GatheredLink {
   std::uint32_t reverse_index = 0;  ///< Of the neighbor's link to this patch.
 };
 
+/// Appends the links along `axes`, for match_links.
+void pack_face_links(const PatchStage& stage, AxisSet axes, ArrayPacker& record);
 /// Lists the links along `axes` of all `records` in order. The first array of a record must be its patch's links.
 [[nodiscard]] std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes);
 

@@ -28,8 +28,6 @@ constexpr int kExtendedRefinementCount = 3;
 constexpr double kMaxLimiterFluxRatio = 10 / std::numeric_limits<double>::epsilon();
 /// If less of an image's square is outside the stored images, its norm would be inaccurate, and the method restarts.
 constexpr double kMinOrthogonalShare = 1e-8;
-/// Bounds the relative rounding error of an inner product.
-constexpr double kProductError = 1e-13;
 
 NUDGE_VECTOR_LOOPS void replace_stored_values(double scale, double projection, std::span<const double> values,
                                               double* __restrict stored) {
@@ -54,10 +52,19 @@ NUDGE_VECTOR_LOOPS void add_multiple(double factor, std::span<const double> valu
   for (std::size_t index = 0; index < values.size(); ++index) target[index] += factor * values[index];
 }
 
-void accumulate_array(ArrayUnpacker& record, std::vector<double>& sums) {
-  const std::span<const double> terms = record.read_array();
-  sums.resize(terms.size());
-  add_multiple(1, terms, sums.data());
+CycleSums::CycleSums(ArrayUnpacker packed) {
+  append_values(products, packed.read_array());
+  append_values(direction_integrals, packed.read_array());
+}
+
+void CycleSums::add_summary(const CycleSums& other) {
+  add_multiple(1, other.products, products.data());
+  add_multiple(1, other.direction_integrals, direction_integrals.data());
+}
+
+void CycleSums::pack_summary(ArrayPacker& packer) const {
+  packer.append_array(products);
+  packer.append_array(direction_integrals);
 }
 
 std::span<const double> KrylovUpdate::apply_values(std::span<const double> values, std::span<double> history,
@@ -84,7 +91,8 @@ std::span<const double> KrylovUpdate::apply_values(std::span<const double> value
 }
 
 KrylovUpdate KrylovControl::plan_update(std::string_view name, double tolerance, int max_cycle_count,
-                                        KrylovAction action, int cycle, std::span<const double> products) {
+                                        KrylovAction action, int cycle, std::span<const double> products,
+                                        bool accepts_unconverged) {
   const bool is_guess = action == KrylovAction::kTestGuess;
   const bool is_test = action == KrylovAction::kTestSolution;
   if (!is_test) std::shift_left(recent_norms_.begin(), recent_norms_.end(), 1);
@@ -97,7 +105,9 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, double tolerance,
                                   : plan_direction(products);
   if (update.step.action == KrylovAction::kOmitInterpolation) return update;
   const bool is_finite = std::isfinite(recent_norms_.back());
-  if (is_finite && recent_norms_.back() <= test_norm_) {
+  if (is_finite && accepts_unconverged && cycle >= max_cycle_count) {
+    update.step.action = KrylovAction::kFinish;
+  } else if (is_finite && recent_norms_.back() <= test_norm_) {
     // The updated residual drifts from the true one where large directions cancel, as they do in a slow iteration.
     const bool may_have_drifted = !is_guess && (options_.is_stiff || cycle > kStallWindowCycleCount);
     const bool needs_test = !is_test && (may_have_drifted || options_.has_limiter);

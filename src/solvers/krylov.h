@@ -15,6 +15,8 @@ namespace nudge::mesh {
 inline constexpr std::size_t kMaxDirectionCount = 16;
 /// Several passes over vectors go strip by strip, so that all but the first hit the L1 cache.
 inline constexpr std::size_t kStripValueCount = 512;
+/// Bounds the relative rounding error of an inner product.
+inline constexpr double kProductError = 1e-13;
 
 /// r.r, r.w, w.w, |r - w|^2 for a guess or a solution, and then w times each stored image.
 enum KrylovProduct : std::uint8_t { kResidualSquared, kResidualImage, kImageSquared, kGuessResidual, kFirstProjection };
@@ -72,8 +74,16 @@ struct KrylovUpdate {
 
 [[nodiscard]] double compute_inner_product(std::span<const double> left, std::span<const double> right);
 void add_multiple(double factor, std::span<const double> values, double* target);
-/// Adds the next array of `record` to `sums`, which is empty or has the same size.
-void accumulate_array(ArrayUnpacker& record, std::vector<double>& sums);
+/// The summary of a cycle for the gather tree.
+struct CycleSums {
+  CycleSums() = default;
+  explicit CycleSums(ArrayUnpacker packed);
+  void add_summary(const CycleSums& other);
+  void pack_summary(ArrayPacker& packer) const;
+
+  std::vector<double> products;
+  std::vector<double> direction_integrals;  ///< By plane, if there are ConstantModes.
+};
 
 /// The decisions of the iteration, which the root of the gather tree takes.
 class KrylovControl {
@@ -92,9 +102,10 @@ class KrylovControl {
 
   /// `action` has given the `products`, to which the result refers. For a test, the residual is the right-hand side,
   /// and the direction is the guess or the solution. Throws Error if the iteration fails, or needs more than
-  /// `max_cycle_count`.
+  /// `max_cycle_count` without `accepts_unconverged`.
   [[nodiscard]] KrylovUpdate plan_update(std::string_view name, double tolerance, int max_cycle_count,
-                                         KrylovAction action, int cycle, std::span<const double> products);
+                                         KrylovAction action, int cycle, std::span<const double> products,
+                                         bool accepts_unconverged = false);
 
   [[nodiscard]] bool removes_residual_sums() const {
     return uses_gmres() || options_.is_nearly_singular || test_count_ > 0;

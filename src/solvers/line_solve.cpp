@@ -47,7 +47,7 @@ Box LineSolve<Base, Coupling>::get_slice(const PatchStage& stage, int tree_index
 }
 
 template <typename Base, OuterCoupling Coupling>
-std::optional<std::uint32_t> LineSolve<Base, Coupling>::plan_next_stage(PatchStage& stage,
+std::optional<std::uint64_t> LineSolve<Base, Coupling>::plan_next_stage(PatchStage& stage,
                                                                         PatchEditor& /*patch*/) const {
   record_contributions(stage);
   return std::nullopt;
@@ -97,7 +97,7 @@ void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskCon
       std::as_bytes(write_values(task, equations_block_).subspan(batch_size * count_storage_values())));
   for (int index = 0; index < this->count_trees(stage); ++index) {
     const Box box = get_slice(stage, index);
-    ArrayUnpacker replies = this->get_tree(stage, index, index).receive_reply(task);
+    ArrayUnpacker replies = this->get_tree(stage, index, index).receive_reply(task).own;
     for (std::size_t member = 0; member < batch_size; ++member) {
       const LineSolve& solve = get_member_solve(member);
       solve.substitute_slice(open_storage(task, member), box, replies.read_array(), factors,

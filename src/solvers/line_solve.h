@@ -37,7 +37,7 @@ class LineSolve : public Base {
                                 ArrayUnpacker& factors, const MutableArray& solution) const = 0;
   virtual void complete_solution(std::span<double> /*storage*/, const MutableArray& /*solution*/) const {}
 
-  std::optional<std::uint32_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
+  std::optional<std::uint64_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
   [[nodiscard]] const LineSolve& get_member_solve(std::size_t member_index) const {
     return this->template get_member<LineSolve>(member_index);

@@ -18,8 +18,7 @@ void MultigridSolve::continue_cycle(const PatchStage& stage, TaskContext& task) 
 void MultigridSolve::end_cycle(const PatchStage& stage, TaskContext& task) const {
   const CycleVectors vectors(stage, task, blocks_, get_stage_grid(stage));
   const int last_segment_index = count_cycle_segments(vectors.get_hierarchy().get_gathered_index()) - 1;
-  vectors.compute_image(create_trace_receiver(task, get_channel(stage, last_segment_index)),
-                        write_values(task, blocks_.image));
+  vectors.compute_image(create_trace_receiver(task, get_channel(stage, last_segment_index)));
   ArrayPacker record;
   report_direction(stage, task, vectors, record);
 }
@@ -69,14 +68,15 @@ MultigridSolve::TestedSolution MultigridSolve::load_tested_solution(const PatchS
 
 /// The solution becomes a guess for the right-hand side, and the iteration starts again from it.
 void MultigridSolve::start_test(const PatchStage& stage, TaskContext& task) const {
+  const std::vector<WallSide> walls = evaluate_walls(stage, task);
+  load_right_side(stage, task, walls, *get_operator_setup(stage, task, walls));
+  const ScopedTrapMask trap_mask;
   const PatchGrid grid = get_stage_grid(stage);
   const CycleVectors vectors(stage, task, blocks_, get_stage_grid(stage));
   const MutableArray direction = vectors.get_correction(0);
   const std::span<double> stored_solution = write_values(task, solution_block_);
-  const ConstArray rows = view_dense(stored_solution.data(), grid.extents);
-  for_each_row(grid.extents, [&](const Index& row) { std::copy_n(&rows[row], grid.extents[0], &direction[row]); });
+  copy_values(view_dense(stored_solution.data(), grid.extents), direction);
   std::ranges::fill(stored_solution, 0);
-  store_bytes(task, blocks_.residual, task.read_block(equations_block_));
   resize_values(task, history_block_, 0);
   const TestedSolution solution = load_tested_solution(stage, task, vectors);
   for_each_interface(stage, grid, [&](const Link& link, const PatchInterface& interface) {
@@ -99,15 +99,15 @@ void MultigridSolve::end_test(const PatchStage& stage, TaskContext& task) const 
                                         stencil.sum_diagonal_squares(vectors.get_correction(0)));
   products[kSolutionSquared] = volume_square * compute_inner_product(solution.values, solution.values);
   products[kExcessSquared] = volume_square * solution.sum_excess_squares();
-  std::vector<double> trace;
+  std::vector<std::vector<double>> traces;
   // A flux depends on the difference of the two traces, so this patch's change is subtracted from the neighbor's.
   const auto get_trace = [&](const Link& link) {
     const std::span<const double> received = receive_trace(link);
-    trace.assign(received.begin(), received.end());
+    std::vector<double>& trace = traces.emplace_back(received.begin(), received.end());
     if (solution.add_limiter_changes(stage, link, -1, trace)) ++products[kLimitedLinkCount];
     return std::span<const double>(trace);
   };
-  vectors.compute_image(get_trace, write_values(task, blocks_.image));
+  vectors.compute_image(get_trace);
   ArrayPacker record;
   report_direction(stage, task, vectors, record, std::span(products).subspan(kFirstProjection));
 }
@@ -119,7 +119,9 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   const MutableArray direction = vectors.get_correction(0);
   const std::span<const double> history = read_values(task, history_block_);
   const CycleStatus status = get_status(stage);
-  std::vector<double> products(kFirstProjection + history.size() / (2 * image.size()));
+  CycleSums sums;
+  std::vector<double>& products = sums.products;
+  products.resize(kFirstProjection + history.size() / (2 * image.size()));
   for (std::size_t start = 0; start < image.size(); start += kStripValueCount) {
     const std::size_t count = std::min(kStripValueCount, image.size() - start);
     const std::span<const double> residual_strip = residual.subspan(start, count);
@@ -139,14 +141,39 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   append_values(products, test_products);
   const double cell_volume = stage.get_geometry().get_cell_volume();
   for (double& product : products) product /= cell_volume;
-  record.append_array(products);
-  record.append_array(status.is_regular ? std::vector<double>()
-                                        : read_properties(stage, task).constant_modes.integrate_planes(direction));
+  if (!status.is_regular)
+    sums.direction_integrals = read_properties(stage, task).constant_modes.integrate_planes(direction);
   // The root combines these into the next residual, so the inner products need no round trip of their own.
   record.append_array(status.has_action(KrylovAction::kCycleOnResidual) ? vectors.get_gathered_sources()
                                                                         : vectors.restrict_sources(residual));
   record.append_array(vectors.restrict_sources(image));
-  get_tree(stage, kCycleRoundTrip).send_record(task, record);
+  get_tree(stage, kCycleRoundTrip).send_summary(task, std::move(sums), &record);
+}
+
+void MultigridSolve::store_gathered_system(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
+                                           std::span<GatheredRecord> records) const {
+  ArrayPacker key;
+  key.append_value(gathered_grid.extents);
+  key.append_value(gathered_grid.axes.to_ulong());
+  std::vector<GatheredRecord> level_records(records.begin(), records.end());
+  std::vector<double> weights;
+  for (GatheredRecord& record : records) {
+    key.append_value(record.patch);
+    key.append_bytes(take_level_record(record.bytes));
+    ArrayUnpacker arrays(record.bytes);
+    append_values(weights, arrays.read_array());
+    record.bytes = arrays.get_unread_bytes();
+  }
+  const auto system = get_cache().get_setup(stage, SetupKind::kGatheredLevel, key, [&] {
+    ArrayPacker packed;
+    GatheredLevel(stage.program.topology, gathered_grid).pack_system(level_records, packed);
+    return packed;
+  });
+  const ConstBytes system_bytes = system->get_bytes(), weight_bytes = std::as_bytes(std::span(weights));
+  const MutableBytes block =
+      task.resize_block(system_block_, system_bytes.size() + weight_bytes.size(), Lifetime::kStep);
+  std::copy_n(weight_bytes.data(), weight_bytes.size(),
+              std::copy_n(system_bytes.data(), system_bytes.size(), block.data()));
 }
 
 void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) const {
@@ -155,26 +182,13 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   gathered_grid.extents = read_properties(stage, task).level_extents.back();
   const CycleStatus status = get_status(stage);
   const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
-  if (status.has_action(KrylovAction::kTestGuess)) {
-    ArrayPacker system;
-    gathered_level.pack_system(records, system);
-    std::vector<double> weights;
-    for (GatheredRecord& record : records) {
-      ArrayUnpacker arrays(record.bytes);
-      append_values(weights, arrays.read_array());
-      record.bytes = arrays.get_unread_bytes();
-    }
-    system.append_array(weights);
-    store_bytes(task, system_block_, system.get_bytes());
-  }
-  std::vector<double> products;
-  std::vector<double> direction_means;
+  if (status.has_action(KrylovAction::kTestGuess)) store_gathered_system(stage, task, gathered_grid, records);
+  CycleSums sums = get_tree(stage, kCycleRoundTrip).receive_summary<CycleSums>(task);
+  std::vector<double>& direction_means = sums.direction_integrals;
   std::vector<double> residual;
   std::vector<double> image;
   for (const GatheredRecord& record : records) {
     ArrayUnpacker arrays(record.bytes);
-    accumulate_array(arrays, products);
-    accumulate_array(arrays, direction_means);
     append_values(residual, arrays.read_array());
     append_values(image, arrays.read_array());
   }
@@ -183,9 +197,9 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   // A test follows the cycle that it tests, and takes a stage too.
   const int cycle = static_cast<int>(status.cycle) - (status.has_action(KrylovAction::kTestSolution) ? 1 : 0);
   const bool is_last_stage = get_progress(stage).stage_index + 3 >= kMaxStageCount;
-  const KrylovUpdate update =
-      control.plan_update(name, get_problem().tolerance, is_last_stage ? 0 : get_problem().max_cycle_count,
-                          static_cast<KrylovAction>(status.action), cycle, products);
+  const KrylovUpdate update = control.plan_update(
+      name, get_problem().tolerance, is_last_stage ? 0 : get_problem().max_cycle_count,
+      static_cast<KrylovAction>(status.action), cycle, sums.products, get_problem().accepts_unconverged);
   const std::span<const double> mean_weights = state.read_array();
   direction_means.resize(mean_weights.size());
   std::ranges::transform(direction_means, mean_weights, direction_means.begin(), std::multiplies{});
@@ -218,7 +232,7 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
 void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) const {
   const PatchGrid& grid = get_grid();
   const CycleVectors vectors(stage, task, blocks_, get_stage_grid(stage));
-  ArrayUnpacker reply = get_tree(stage, kCycleRoundTrip).receive_reply(task);
+  auto [reply, coarse_correction] = get_tree(stage, kCycleRoundTrip).receive_reply(task);
   const KrylovUpdate update{reply.read_value<KrylovStep>(), reply.read_array()};
   const MutableArray direction = vectors.get_correction(0);
   subtract_from_planes(grid, reply.read_array(), 1, direction);
@@ -251,28 +265,31 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   status.store_with_action(task, status_block_, omits_interpolation ? KrylovAction::kStart : update.step.action);
   if (!update.step.starts_cycle()) return;
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
-  std::ranges::copy(reply.read_array(), vectors.get_padded_correction(gathered_index).begin());
+  std::ranges::copy(coarse_correction.read_array(), vectors.get_padded_correction(gathered_index).begin());
   vectors.run_segment(get_cycle_segment(gathered_index, 0), status.get_source_block(blocks_), get_channel(stage, 0, 1));
 }
 
 void MultigridSolve::store_solution(const PatchStage& stage, TaskContext& task) const {
   if (get_status(stage).has_result) return contribute_cycle_count(stage, task, 0);
   const MutableArray result = open_result(stage, task);
-  const ConstArray solution = view_dense(read_values(task, solution_block_).data(), result.extents);
+  const std::span<double> values(result.origin, get_grid().count_cells());
   {
     const ScopedTrapMask trap_mask;
+    const std::optional<Field> correction_field = find_replaced_correction(stage);
+    const std::span<double> correction =
+        correction_field ? write_values(task, get_current_block(*correction_field)) : std::span<double>();
+    std::ranges::copy(values.first(correction.size()), correction.begin());
     const PatchProperties properties = read_properties(stage, task);
-    for_each_row(result.extents, [&](const Index& row) {
-      std::copy_n(&solution[row], result.extents[0], &result[row]);
-      scale_values(get_status(stage).scale_index, std::span(&result[row], result.extents[0]));
-    });
+    std::ranges::copy(read_values(task, solution_block_), values.begin());
+    scale_values(static_cast<int>(get_status(stage).scale_index), values);
     properties.constant_modes.add_constants(1, result);
-    if (properties.bounds.has_finite_bound()) {
-      for_each_row(result.extents, [&](const Index& row) {
-        properties.bounds.clamp_values(std::span(&result[row], result.extents[0]));
-      });
+    if (properties.bounds.has_finite_bound()) properties.bounds.clamp_values(values);
+    for (std::size_t cell = 0; cell < correction.size(); ++cell) {
+      const double change = values[cell] - correction[cell];
+      correction[cell] = std::isfinite(change) ? change : 0;
     }
   }
+  get_cache().end_solve(stage);
   check_wall_conditions(stage, result);
   contribute_cycle_count(stage, task, std::max<std::uint32_t>(get_status(stage).cycle, 1) - 1);
 }

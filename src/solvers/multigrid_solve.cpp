@@ -6,57 +6,74 @@
 
 namespace nudge::mesh {
 
+MultigridSolve::MultigridSolve(Program& program, std::string operation_name, const EllipticProblem& problem,
+                               std::vector<Field> corrections)
+    : FourierSolve(program, std::move(operation_name), problem),
+      corrections_(std::move(corrections)),
+      zeros_(corrections_.empty() ? 0 : get_grid().count_cells()) {
+  std::ranges::copy(corrections_, std::back_inserter(accesses.written_fields));
+}
+
 void MultigridSolve::compile(Program& program) {
-  // A further block would change the ids of the stored gather trees of later solves.
-  for (BlockId* block : {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image,
-                         &blocks_.coarse_vectors, &solution_block_, &history_block_, &coarse_conductances_block_,
-                         &status_block_, &control_block_, &system_block_, &equations_block_, &properties_block_}) {
+  for (BlockId* block :
+       {&blocks_.hierarchy, &blocks_.residual, &blocks_.direction, &blocks_.image, &blocks_.coarse_vectors,
+        &solution_block_, &history_block_, &status_block_, &control_block_, &system_block_, &properties_block_}) {
     *block = reserve_work_block(program);
   }
+  // Another number of blocks would change the ids of the stored gather trees of later solves.
+  for (int unused = 0; unused < 2; ++unused) reserve_work_block(program);
   interpolation_ = select_interpolation(program, false);
-  compile_modes(program, interpolation_, equations_block_, status_block_);
+  compile_modes(program, interpolation_, blocks_.residual, status_block_);
   const auto add_task_type = [&](const char* suffix, auto method) {
     return program.add_task_type(name + suffix, [this, method](const PatchStage& stage, TaskContext& task) {
       const ScopedTrapMask trap_mask;
       (this->*method)(stage, task);
     });
   };
-  // The application's functions keep their traps in these two.
-  survey_task_ = program.add_task_type(name + ".survey", std::bind_front(&MultigridSolve::survey_problem, this));
-  store_task_ = program.add_task_type(name + ".store", std::bind_front(&MultigridSolve::store_solution, this));
+  // These call the application's functions, which keep their traps.
+  const auto add_trapping_type = [&](const char* suffix, auto method) {
+    return program.add_task_type(name + suffix, std::bind_front(method, this));
+  };
+  send_guess_task_ = add_trapping_type(".send_guess", &MultigridSolve::send_guess_traces);
+  survey_task_ = add_trapping_type(".survey", &MultigridSolve::survey_problem);
+  apply_survey_task_ = add_trapping_type(".apply_survey", &MultigridSolve::apply_survey);
+  coarsen_task_ = add_trapping_type(".coarsen", &MultigridSolve::coarsen_problem);
+  connect_task_ = add_trapping_type(".connect", &MultigridSolve::connect_problem);
+  start_test_task_ = add_trapping_type(".start_test", &MultigridSolve::start_test);
+  store_task_ = add_trapping_type(".store", &MultigridSolve::store_solution);
   answer_survey_task_ = add_task_type(".answer_survey", &MultigridSolve::answer_survey);
-  apply_survey_task_ = add_task_type(".apply_survey", &MultigridSolve::apply_survey);
-  coarsen_task_ = add_task_type(".coarsen", &MultigridSolve::coarsen_problem);
-  connect_task_ = add_task_type(".connect", &MultigridSolve::connect_problem);
   answer_task_ = add_task_type(".answer", &MultigridSolve::answer_reports);
   update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
   apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
-  start_test_task_ = add_task_type(".start_test", &MultigridSolve::start_test);
   end_test_task_ = add_task_type(".end_test", &MultigridSolve::end_test);
 }
 
-std::optional<std::uint32_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
+std::optional<std::uint64_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     record_contributions(stage);
     return std::nullopt;
   }
-  if (get_status(stage).has_action(KrylovAction::kStart)) {
-    const bool is_solved = !patch.read_block(status_block_).empty();
-    if (is_solved && accesses.contributed_reductions.empty()) return std::nullopt;
-    CycleStatus status = get_status(stage);
-    status.has_result = is_solved ? 1 : 0;
-    status.action = static_cast<std::uint32_t>(is_solved ? KrylovAction::kFinish : KrylovAction::kSurvey);
-    clear_work_blocks(patch);
-    return std::bit_cast<std::uint32_t>(status);
+  CycleStatus status = get_status(stage);
+  if (status.has_action(KrylovAction::kStart)) {
+    status.has_result = patch.read_block(status_block_).empty() ? 0 : 1;
+    status.action = static_cast<std::uint32_t>(status.has_result ? KrylovAction::kFinish : KrylovAction::kSurvey);
+  } else {
+    status = view_as<CycleStatus>(patch.read_block(status_block_)).front();
   }
-  const auto status = view_as<CycleStatus>(patch.read_block(status_block_)).front();
+  if (status.has_result && accesses.contributed_reductions.empty()) return std::nullopt;
   if (status.has_action(KrylovAction::kStart) || status.has_action(KrylovAction::kSurvey)) clear_work_blocks(patch);
-  return std::bit_cast<std::uint32_t>(status);
+  return std::bit_cast<std::uint64_t>(status);
+}
+
+std::optional<Field> MultigridSolve::find_replaced_correction(const PatchStage& stage) const {
+  const CycleStatus status = get_status(stage);
+  if (corrections_.empty() || status.has_result || status.cycle <= 1) return std::nullopt;
+  return corrections_[status.spare_correction_index];
 }
 
 MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) const {
-  auto status = std::bit_cast<CycleStatus>(get_progress(stage).parameter);
+  auto status = std::bit_cast<CycleStatus>(std::uint64_t{get_progress(stage).parameter});
   if (status.has_action(KrylovAction::kStart) && !has_modes())
     status.action = static_cast<std::uint32_t>(KrylovAction::kSurvey);
   return status;
@@ -64,9 +81,9 @@ MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) 
 
 void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
-    return declare_contributions(
-        stage,
-        builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block()));
+    builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block());
+    if (const std::optional<Field> field = find_replaced_correction(stage)) builder.writes(get_current_block(*field));
+    return declare_contributions(stage, builder);
   }
   if (get_status(stage).has_action(KrylovAction::kStart))
     return declare_mode_tasks(stage, builder, get_stage_grid(stage).interpolates_traces);
@@ -95,24 +112,6 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   declare_sends(stage, builder, get_channel(stage, 0, 1));
 }
 
-void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
-  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  declare_operands(stage, builder.add_task(survey_task_));
-  tree.declare_record(builder.writes(history_block_).writes(blocks_.residual).writes(equations_block_));
-  if (tree.is_root()) tree.declare_answer(builder.add_task(answer_survey_task_).writes(control_block_));
-
-  builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_).writes(equations_block_);
-  builder.reads(history_block_);
-  tree.declare_reply(builder.writes(blocks_.residual).writes(solution_block_));
-}
-
-void MultigridSolve::declare_setup(const PatchStage& stage, StageBuilder& builder) const {
-  builder.add_task(coarsen_task_).reads(properties_block_).writes(history_block_).writes(coarse_conductances_block_);
-  declare_sends(stage, builder.writes(blocks_.direction).writes(get_result_block()), get_channel(stage, 0));
-  builder.add_task(connect_task_).reads(properties_block_).writes(history_block_).writes(coarse_conductances_block_);
-  declare_receives(stage, builder.writes(blocks_.hierarchy), get_channel(stage, 0));
-}
-
 void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builder) const {
   const CycleStatus status = get_status(stage);
   const int segment_count = count_cycle_segments(status.gathered_index);
@@ -129,7 +128,7 @@ void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builde
 }
 
 void MultigridSolve::declare_test(const PatchStage& stage, StageBuilder& builder) const {
-  builder.add_task(start_test_task_).reads(blocks_.hierarchy).reads(equations_block_).reads(properties_block_);
+  declare_operands(stage, builder.add_task(start_test_task_).reads(blocks_.hierarchy).reads(properties_block_));
   builder.writes(solution_block_).writes(blocks_.residual).writes(blocks_.direction).writes(history_block_);
   declare_sends(stage, builder, get_channel(stage, kTestExchange));
   builder.add_task(end_test_task_).reads(blocks_.hierarchy).reads(history_block_);

@@ -28,6 +28,12 @@ class ArrayPacker {
   void append_value(const Value& value) {
     append_array(std::span(&value, 1));
   }
+  /// Appends an array of `count` doubles, and returns it. The next change invalidates the result.
+  std::span<double> append_zeros(std::uint64_t count) {
+    append_bytes(std::as_bytes(std::span(&count, 1)));
+    bytes_.resize(bytes_.size() + count * sizeof(double));
+    return view_as<double>(std::span(bytes_)).last(count);
+  }
   /// `bytes` are packed arrays.
   void append_bytes(ConstBytes bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
   void clear() { bytes_.clear(); }

@@ -15,14 +15,15 @@ constexpr double kMinMedianShare = 0.45;
 constexpr double kMinLowShare = 0.02;
 constexpr std::size_t kSamplesPerOutlier = 100;
 
-bool is_strong_enough(std::span<const Point> strengths, int axis, std::size_t cell_count) {
-  const auto count_below = [&](double share) -> std::size_t {
-    return std::ranges::count_if(strengths,
-                                 [&](const Point& sample) { return sample[axis] < share * std::ranges::max(sample); });
-  };
-  return count_below(kMinMedianShare) <= strengths.size() / 2 &&
-         (cell_count > kMaxEarlyGatheredCellCount ||
-          count_below(kMinLowShare) <= strengths.size() / kSamplesPerOutlier);
+bool is_strong_enough(std::span<const StrengthSample> samples, int axis, std::size_t cell_count) {
+  std::uint64_t count = 0, below_median_count = 0, below_low_count = 0;
+  for (const auto& [strengths, sample_count] : samples) {
+    count += sample_count;
+    if (strengths[axis] < kMinMedianShare * std::ranges::max(strengths)) below_median_count += sample_count;
+    if (strengths[axis] < kMinLowShare * std::ranges::max(strengths)) below_low_count += sample_count;
+  }
+  return below_median_count <= count / 2 &&
+         (cell_count > kMaxEarlyGatheredCellCount || below_low_count <= count / kSamplesPerOutlier);
 }
 
 /// Replaces the half-cell conductances on the linked sides of `level`. Returns the conductances of the interfaces.
@@ -71,14 +72,18 @@ void reduce_sibling_conductances(const PatchStage& stage, const Conductances& le
   });
 }
 
-std::vector<double> compute_interface_weights(const PatchStage& stage, const Conductances& level,
-                                              std::vector<double> conductances) {
-  auto weight = conductances.begin();
+/// Returns the weights and the conductances of the faces to finer neighbors.
+std::array<std::vector<double>, 2> compute_interface_weights(const PatchStage& stage, const Conductances& level,
+                                                             std::span<const double> conductances) {
+  std::vector<double> weights, fine_conductances;
   for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface& interface) {
+    const std::span<const double> faces = take_prefix(conductances, interface.count_faces());
+    if (!link.is_finer()) return;
+    append_values(fine_conductances, faces);
     interface.for_each_face(level.faces[link.get_face_axis()], 0,
-                            [&](double side, int) { *weight++ /= side == 0 ? 1 : side; });
+                            [&](double side, int face) { weights.push_back(faces[face] / (side == 0 ? 1 : side)); });
   });
-  return conductances;
+  return {weights, fine_conductances};
 }
 
 std::vector<double> compute_ghost_ratios(const Conductances& fine, const Conductances& coarse) {
@@ -105,7 +110,7 @@ std::vector<double> compute_ghost_ratios(const Conductances& fine, const Conduct
 
 }  // namespace
 
-std::vector<Index> plan_levels(const PatchGrid& grid, std::vector<Point> strengths, std::size_t patch_count) {
+std::vector<Index> plan_levels(const PatchGrid& grid, std::vector<StrengthSample> samples, std::size_t patch_count) {
   const std::size_t max_cell_count =
       std::clamp(patch_count * grid.count_cells() / kGatheredCellCost, kMinGatheredCellCount, kMaxGatheredCellCount);
   std::vector<Index> levels{grid.extents};
@@ -113,11 +118,11 @@ std::vector<Index> plan_levels(const PatchGrid& grid, std::vector<Point> strengt
     Index extents = levels.back();
     const std::size_t cell_count = patch_count * count_elements(extents);
     grid.for_each_axis([&](int axis) {
-      if (is_strong_enough(strengths, axis, cell_count)) extents[axis] = (extents[axis] + 1) / 2;
+      if (is_strong_enough(samples, axis, cell_count)) extents[axis] = (extents[axis] + 1) / 2;
     });
     grid.for_each_axis([&](int axis) {
       if (extents[axis] == levels.back()[axis]) return;
-      for (Point& sample : strengths) sample[axis] /= 4;
+      for (StrengthSample& sample : samples) sample.strengths[axis] /= 4;
     });
     if (levels.size() > 1 && extents == levels.back()) break;
     levels.push_back(extents);
@@ -125,14 +130,38 @@ std::vector<Index> plan_levels(const PatchGrid& grid, std::vector<Point> strengt
   return levels;
 }
 
+std::vector<Conductances> view_levels(const PatchGrid& grid, std::span<const Index> extents,
+                                      std::span<const double> values) {
+  std::span<double> storage(const_cast<double*>(values.data()), values.size());
+  std::vector<Conductances> levels;
+  levels.reserve(extents.size());
+  for (const Index& level : extents) {
+    const PatchGrid level_grid{level, grid.axes};
+    const bool is_coarse = !levels.empty();
+    levels.emplace_back(level_grid, is_coarse, take_prefix(storage, Conductances::count_values(level_grid, is_coarse)));
+  }
+  return levels;
+}
+
+std::vector<double> coarsen_levels(const PatchGrid& grid, std::span<const Index> extents,
+                                   std::span<const double> fine_values) {
+  std::size_t count = fine_values.size();
+  for (const Index& level : extents.subspan(1)) count += Conductances::count_values({level, grid.axes}, true);
+  std::vector<double> values;
+  values.reserve(count);
+  append_values(values, fine_values);
+  values.resize(count);
+  const std::vector<Conductances> levels = view_levels(grid, extents, values);
+  for (std::size_t level = 1; level < levels.size(); ++level) coarsen_conductances(levels[level - 1], levels[level]);
+  return values;
+}
+
 void pack_side_conductances(const PatchStage& stage, const Link& link, std::span<const Conductances> levels,
                             ArrayPacker& message) {
-  std::vector<double> sides;
   for (const Conductances& level : levels) {
     const PatchInterface interface(level.grid, get_refined_axes(stage.program.topology), link);
-    sides.resize(interface.count_faces());
+    const std::span<double> sides = message.append_zeros(interface.count_faces());
     interface.for_each_face(level.faces[link.get_face_axis()], 0, [&](double side, int face) { sides[face] = side; });
-    message.append_array(sides);
   }
 }
 
@@ -140,24 +169,51 @@ void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> level
                     std::span<ArrayUnpacker> messages, ArrayPacker& hierarchy, ArrayPacker& record) {
   std::vector<Index> extents;
   for (const Conductances& level : levels) extents.push_back(level.grid.extents);
-  hierarchy.append_array(extents);
+  std::vector<std::uint64_t> offsets;
+  ArrayPacker packed;
   for (std::size_t index = 0; index < levels.size(); ++index) {
     const std::vector<double> conductances = connect_sides(stage, levels[index], messages);
     if (!interpolates_traces) reduce_sibling_conductances(stage, levels[index]);
-    const std::vector<double> weights = compute_interface_weights(stage, levels[index], conductances);
-    Stencil::pack_stencil(levels[index], hierarchy);
-    hierarchy.append_array(weights);
-    hierarchy.append_array(index == 0 ? std::vector<double>() : compute_ghost_ratios(levels[index - 1], levels[index]));
-    if (index + 1 == levels.size()) pack_level_record(stage, levels[index], conductances, weights, record);
+    const auto [weights, fine_conductances] = compute_interface_weights(stage, levels[index], conductances);
+    offsets.push_back(packed.get_bytes().size());
+    Stencil::pack_stencil(levels[index], packed);
+    packed.append_array(weights);
+    packed.append_array(fine_conductances);
+    packed.append_array(index == 0 ? std::vector<double>() : compute_ghost_ratios(levels[index - 1], levels[index]));
+    if (index > 0 && index + 1 == levels.size()) pack_level_record(stage, levels[index], conductances, weights, record);
   }
+  hierarchy.append_array(extents);
+  hierarchy.append_array(offsets);
+  hierarchy.append_bytes(packed.get_bytes());
+}
+
+PatchHierarchy::PatchHierarchy(const PatchGrid& grid, ConstBytes packed) : grid_(grid) {
+  ArrayUnpacker arrays(packed);
+  extents_ = arrays.read_array<Index>();
+  level_offsets_ = arrays.read_array<std::uint64_t>();
+  levels_ = arrays.get_unread_bytes();
 }
 
 HierarchyLevel PatchHierarchy::get_level(int index) const {
-  ArrayUnpacker packed = levels_;
-  for (int current = 0;; ++current) {
-    const HierarchyLevel level{
-        get_grid(current), {get_grid(current), packed}, packed.read_array(), packed.read_array()};
-    if (current == index) return level;
+  ArrayUnpacker packed(levels_.subspan(level_offsets_[index]));
+  return {get_grid(index), {get_grid(index), packed}, packed.read_array(), packed.read_array(), packed.read_array()};
+}
+
+void compute_image(const PatchStage& stage, const HierarchyLevel& level, const TraceSource& get_trace,
+                   const MutableArray& values, std::span<double> image) {
+  // Adding (ghost - cell) to the cell's value would round it, so the flux would differ from the finer neighbor's by
+  // epsilon times the conductance times u. These fluxes are added separately.
+  std::vector<std::pair<PatchInterface, std::span<const double>>> fine_traces;
+  for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface& interface) {
+    if (!link.is_finer()) return interface.fill_ghosts(get_trace(link), {}, values);
+    interface.reset_ghosts(values);
+    fine_traces.emplace_back(interface, get_trace(link));
+  });
+  const MutableArray outflows = view_dense(image.data(), level.grid.extents);
+  level.stencil.apply_operator(values, outflows);
+  std::span<const double> conductances = level.interface_conductances;
+  for (const auto& [interface, trace] : fine_traces) {
+    interface.add_trace_differences(trace, take_prefix(conductances, trace.size()), -1, values, 0, outflows);
   }
 }
 

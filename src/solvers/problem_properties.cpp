@@ -11,14 +11,16 @@
 namespace nudge::mesh {
 namespace {
 
-/// The sums are these, then each plane's masses and wall conductances, then each plane's source, then each plane's
-/// weighted volume times the plane count.
-enum SurveySum : std::uint8_t { kLevelFaceCount, kSplitPlaneCount, kFirstPlaneSum };
+/// The sums are these, then each plane's masses and wall conductances, then each plane's weighted volume times the
+/// plane count, then each plane's source.
+enum SurveySum : std::uint8_t { kPatchCount, kLevelFaceCount, kSplitPlaneCount, kFirstPlaneSum };
 
 /// A plane is nearly singular if its row sums add up to less than this share of the median conductance.
 constexpr double kNearlySingularShare = 0.1;
 /// A problem is stiff if its conductances differ by more than this factor, and the row sums do not exceed the largest.
 constexpr double kMaxContrast = 1e4;
+/// Keeps 5 bits of a mantissa.
+constexpr std::uint64_t kStrengthMask = ~std::uint64_t{0} << 47U;
 
 /// Ignores NaNs.
 NUDGE_VECTOR_LOOPS double find_max_magnitude(std::span<const double> values) {
@@ -50,6 +52,43 @@ NUDGE_VECTOR_LOOPS void add_equations(std::span<const double> row_sums, const do
   for (int lane = 0; lane < kLaneCount; ++lane) {
     bounds.add_bounds({min_values[lane], max_values[lane], min_sums[lane] > 0 ? 0U : 1U});
   }
+}
+
+void add_sample(const StrengthSample& sample, std::vector<StrengthSample>& samples) {
+  const auto get_bits = [](const StrengthSample& other) {
+    return std::bit_cast<std::array<std::uint64_t, 3>>(other.strengths);
+  };
+  const auto position = std::ranges::lower_bound(samples, get_bits(sample), {}, get_bits);
+  if (position == samples.end() || get_bits(*position) != get_bits(sample)) {
+    samples.insert(position, sample);
+  } else {
+    position->count += sample.count;
+  }
+}
+
+std::vector<StrengthSample> sample_strengths(const Conductances& conductances) {
+  const Index& extents = conductances.grid.extents;
+  std::vector<StrengthSample> samples;
+  Box{{}, {2, 2, 2}}.for_each_index([&](const Index& octant) {
+    Box cells;
+    for (int axis = 0; axis < 3; ++axis) {
+      cells.lower[axis] = octant[axis] * extents[axis] / 2;
+      cells.upper[axis] = (octant[axis] + 1) * extents[axis] / 2;
+    }
+    if (cells.is_empty()) return;
+    Point sample{};
+    conductances.grid.for_each_axis([&](int axis) {
+      const Box faces{cells.lower, shift_index(cells.upper, axis, 1)};
+      get_layer(faces, 0, faces.lower[0]).for_each_index([&](const Index& start) {
+        const double* row = &conductances.faces[axis][start];
+        sample[axis] += std::reduce(row, row + faces.get_extent(0));
+      });
+      const double mean = sample[axis] / static_cast<double>(faces.count_indices());
+      sample[axis] = std::bit_cast<double>(std::bit_cast<std::uint64_t>(mean) & kStrengthMask);
+    });
+    add_sample({sample}, samples);
+  });
+  return samples;
 }
 
 }  // namespace
@@ -119,51 +158,55 @@ void ScaledSquare::add_square(const ScaledSquare& other) {
   scale_index = max_index;
 }
 
-std::vector<Point> sample_strengths(const Conductances& conductances) {
-  const Index& extents = conductances.grid.extents;
-  std::vector<Point> samples;
-  Box{{}, {2, 2, 2}}.for_each_index([&](const Index& octant) {
-    Box cells;
-    for (int axis = 0; axis < 3; ++axis) {
-      cells.lower[axis] = octant[axis] * extents[axis] / 2;
-      cells.upper[axis] = (octant[axis] + 1) * extents[axis] / 2;
-    }
-    if (cells.is_empty()) return;
-    Point& sample = samples.emplace_back();
-    conductances.grid.for_each_axis([&](int axis) {
-      const Box faces{cells.lower, shift_index(cells.upper, axis, 1)};
-      get_layer(faces, 0, faces.lower[0]).for_each_index([&](const Index& start) {
-        const double* row = &conductances.faces[axis][start];
-        sample[axis] += std::reduce(row, row + faces.get_extent(0));
-      });
-      sample[axis] /= static_cast<double>(faces.count_indices());
-    });
-  });
-  return samples;
+Survey::Survey(const PatchStage& stage, const Conductances& conductances, std::span<const double> row_sums,
+               std::span<const double> volume_weights)
+    : sums(kFirstPlaneSum), strengths(sample_strengths(conductances)) {
+  const PatchGrid& grid = conductances.grid;
+  append_values(sums, sum_planes(grid, view_dense(row_sums.data(), grid.extents)));
+  const std::size_t plane_count = sums.size() - kFirstPlaneSum;
+  const double cell_volume = stage.get_geometry().get_cell_volume();
+  if (volume_weights.empty()) {
+    sums.insert(sums.end(), plane_count, cell_volume * static_cast<double>(grid.count_cells()));
+  } else {
+    for (const double sum : sum_planes(grid, view_dense(volume_weights.data(), grid.extents)))
+      sums.push_back(cell_volume * sum * static_cast<double>(plane_count));
+  }
 }
 
-std::vector<double> survey_patch(const PatchStage& stage, const PatchGrid& grid, std::span<const double> row_sums,
-                                 std::span<const double> sources, std::span<const double> volume_weights) {
-  std::vector<double> sums(kFirstPlaneSum);
+void Survey::add_sources(const PatchStage& stage, const PatchGrid& grid, std::span<const double> row_sums,
+                         std::span<const double> sources) {
+  bounds = find_solution_bounds(row_sums, sources);
+  sums[kPatchCount] = 1;
   for (const Link& link : stage.get_links()) {
     if (link.is_finer() && is_face_along(link, grid.axes)) ++sums[kLevelFaceCount];
   }
   const AxisSet split_axes = get_refined_axes(stage.program.topology) & ~grid.axes;
   sums[kSplitPlaneCount] = stage.get_location().level > 0 && split_axes.any() ? 1 : 0;
-  const auto sum_dense = [&](std::span<const double> values) {
-    return sum_planes(grid, view_dense(values.data(), grid.extents));
-  };
-  append_values(sums, sum_dense(row_sums));
-  const std::size_t plane_count = sums.size() - kFirstPlaneSum;
-  append_values(sums, sum_dense(sources));
-  const double cell_volume = stage.get_geometry().get_cell_volume();
-  if (volume_weights.empty()) {
-    sums.insert(sums.end(), plane_count, cell_volume * static_cast<double>(grid.count_cells()));
-  } else {
-    for (const double sum : sum_dense(volume_weights))
-      sums.push_back(cell_volume * sum * static_cast<double>(plane_count));
-  }
-  return sums;
+  append_values(sums, sum_planes(grid, view_dense(sources.data(), grid.extents)));
+}
+
+Survey::Survey(ArrayUnpacker packed)
+    : source_square(packed.read_value<ScaledSquare>()), bounds(packed.read_value<SolutionBounds>()) {
+  append_values(sums, packed.read_array());
+  append_values(guess_products, packed.read_array());
+  const auto samples = packed.read_array<StrengthSample>();
+  strengths.assign(samples.begin(), samples.end());
+}
+
+void Survey::add_summary(const Survey& other) {
+  source_square.add_square(other.source_square);
+  bounds.add_bounds(other.bounds);
+  add_multiple(1, other.sums, sums.data());
+  add_multiple(1, other.guess_products, guess_products.data());
+  for (const StrengthSample& sample : other.strengths) add_sample(sample, strengths);
+}
+
+void Survey::pack_summary(ArrayPacker& packer) const {
+  packer.append_value(source_square);
+  packer.append_value(bounds);
+  packer.append_array(sums);
+  packer.append_array(guess_products);
+  packer.append_array(strengths);
 }
 
 SolutionBounds find_solution_bounds(std::span<const double> row_sums, std::span<const double> sources) {
@@ -178,26 +221,31 @@ SolutionBounds find_solution_bounds(std::span<const double> row_sums, std::span<
   return bounds;
 }
 
-ProblemProperties::ProblemProperties(std::string_view name, std::span<const double> sums,
-                                     std::span<const Point> strengths)
-    : has_level_faces(sums[kLevelFaceCount] > 0) {
+ProblemProperties::ProblemProperties(std::string_view name, const Survey& survey)
+    : patch_count(static_cast<std::size_t>(survey.sums[kPatchCount])),
+      has_level_faces(survey.sums[kLevelFaceCount] > 0) {
+  const std::span<const double> sums = survey.sums;
   const std::size_t plane_count = (sums.size() - kFirstPlaneSum) / 3;
   std::span<const double> plane_sums = sums.subspan(kFirstPlaneSum);
   const std::span<const double> row_sums = take_prefix(plane_sums, plane_count);
-  const std::span<const double> sources = take_prefix(plane_sums, plane_count);
-  const std::span<const double> volumes = plane_sums;
+  const std::span<const double> volumes = take_prefix(plane_sums, plane_count);
+  const std::span<const double> sources = plane_sums;
 
-  std::vector<double> conductances;
-  for (const Point& sample : strengths) conductances.push_back(std::ranges::max(sample));
-  const auto median = conductances.begin() + static_cast<std::ptrdiff_t>(conductances.size() / 2);
-  std::ranges::nth_element(conductances, median);
-  const auto [min_conductance, max_conductance] = std::ranges::minmax(conductances);
-  is_stiff = max_conductance > kMaxContrast * min_conductance;
+  std::vector<std::pair<double, std::uint64_t>> conductances;
+  std::uint64_t sample_count = 0;
+  for (const StrengthSample& sample : survey.strengths) {
+    conductances.emplace_back(std::ranges::max(sample.strengths), sample.count);
+    sample_count += sample.count;
+  }
+  std::ranges::sort(conductances);
+  auto median = conductances.begin();
+  for (std::uint64_t count = median->second; count <= sample_count / 2; count += median->second) ++median;
+  is_stiff = conductances.back().first > kMaxContrast * conductances.front().first;
 
   // The interpolation between split planes couples their constants.
   const bool has_split_planes = sums[kSplitPlaneCount] > 0;
   for (const double row_sum : row_sums) {
-    const bool is_small = row_sum < kNearlySingularShare * *median;
+    const bool is_small = row_sum < kNearlySingularShare * median->first;
     is_stiff = is_stiff || (is_small && row_sum > 0);
     plane_kinds.push_back(row_sum == 0                    ? PlaneKind::kSingular
                           : is_small && !has_split_planes ? PlaneKind::kNearlySingular

@@ -33,13 +33,35 @@ struct ScaledSquare {
   std::int64_t scale_index = -kMaxScaleIndex;
 };
 
-/// The mean conductance along each axis, in each quadrant or octant of the patch.
-[[nodiscard]] std::vector<Point> sample_strengths(const Conductances& conductances);
-/// The patch's terms of the sums that ProblemProperties takes. `row_sums` is compute_row_sums, and `volume_weights` is
-/// empty unless they are applied.
-[[nodiscard]] std::vector<double> survey_patch(const PatchStage& stage, const PatchGrid& grid,
-                                               std::span<const double> row_sums, std::span<const double> sources,
-                                               std::span<const double> volume_weights);
+/// The mean conductance along each axis in `count` quadrants or octants of patches. It is rounded, so that a large mesh
+/// has few different samples.
+struct StrengthSample {
+  Point strengths{};
+  std::uint64_t count = 1;
+};
+
+/// The summary of the first round trip, for one patch or a subtree.
+struct Survey {
+  Survey() = default;
+  /// The part that depends only on the operator. `volume_weights` is empty unless they are applied.
+  Survey(const PatchStage& stage, const Conductances& conductances, std::span<const double> row_sums,
+         std::span<const double> volume_weights);
+  /// Completes one patch's bounds and sums.
+  void add_sources(const PatchStage& stage, const PatchGrid& grid, std::span<const double> row_sums,
+                   std::span<const double> sources);
+
+  explicit Survey(ArrayUnpacker packed);
+  void add_summary(const Survey& other);
+  void pack_summary(ArrayPacker& packer) const;
+
+  ScaledSquare source_square;
+  SolutionBounds bounds;
+  std::vector<double> sums;
+  std::vector<double> guess_products;     ///< For GuessPrediction.
+  std::vector<StrengthSample> strengths;  ///< Sorted and distinct.
+};
+
+/// `row_sums` is compute_row_sums.
 [[nodiscard]] SolutionBounds find_solution_bounds(std::span<const double> row_sums, std::span<const double> sources);
 
 /// A constant has no fluxes, so its image is the row sums. Where those are far below the conductances, the diagonals of
@@ -47,11 +69,11 @@ struct ScaledSquare {
 enum class PlaneKind : std::uint8_t { kRegular, kNearlySingular, kSingular };
 
 struct ProblemProperties {
-  /// `strengths` has the sample_strengths of all patches.
-  ProblemProperties(std::string_view name, std::span<const double> sums, std::span<const Point> strengths);
+  ProblemProperties(std::string_view name, const Survey& survey);
 
   [[nodiscard]] bool has_plane(PlaneKind kind) const { return std::ranges::count(plane_kinds, kind) > 0; }
 
+  std::size_t patch_count = 0;
   bool has_level_faces = false;
   /// True if the rounding errors of the largest fluxes can hide an error of the solution elsewhere.
   bool is_stiff = false;

@@ -49,7 +49,12 @@ void SetupCache::end_solve(const PatchStage& stage) {
   std::vector<std::shared_ptr<const Entry>> dropped_entries;  // Freed after the lock is released.
   const std::lock_guard lock(mutex_);
   for (Slot& slot : open_slots(stage).slots) {
-    if (slot.has_changed && slot.had_changed) dropped_entries.push_back(std::move(slot.entry));
+    if (slot.entry && slot.has_changed && slot.had_changed) {
+      PatchSlots& latest = patches_[{stage.id, kNoOperation}];
+      latest.last_step = stage.step;
+      std::swap(latest.slots[static_cast<std::size_t>(slot.entry->kind)].entry, slot.entry);
+      dropped_entries.push_back(std::move(slot.entry));
+    }
     slot.had_changed = std::exchange(slot.has_changed, false);
   }
 }

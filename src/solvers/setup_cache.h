@@ -40,7 +40,8 @@ class SetupCache {
         get_entry(stage, kind, key.get_bytes(), [&] { return std::make_shared<const Setup>(compute_setup()); });
     return CachedSetup<Setup>{std::static_pointer_cast<const Setup>(entry->setup), entry->serial_number};
   }
-  /// For the last task of a solve. Drops the setups of the patch and operation whose keys change in every solve.
+  /// For the last task of a solve. Of the setups whose keys change in every solve, the patch keeps only the latest,
+  /// which its next operation may share.
   void end_solve(const PatchStage& stage);
 
   [[nodiscard]] std::size_t count_setups() const;

@@ -6,11 +6,20 @@
 
 namespace nudge::mesh {
 
+constexpr int kMaxGuessHistory = 8;
+
 ControlBuilder SimulationBase::add_elliptic_solve(std::string name, const EllipticProblem& problem) {
+  check_range(name, "guess_history", problem.guess_history, 0, kMaxGuessHistory);
   if (problem.axes.size() == 1) {
     return ControlBuilder(program_->add_operation<EllipticLineSolve>(*program_, std::move(name), problem));
   }
-  return ControlBuilder(program_->add_operation<MultigridSolve>(*program_, std::move(name), problem));
+  std::vector<Field> corrections;
+  for (int number = 1; std::ssize(corrections) < problem.guess_history; ++number) {
+    const std::string field_name = fmt::format("guess_correction_{}", number);
+    if (std::ranges::count(program_->fields, field_name, &FieldSpec::name) > 0) continue;
+    corrections.push_back(add_field(field_name, {.prolongation = Prolongation::kQuadratic, .allows_non_finite = true}));
+  }
+  return ControlBuilder(program_->add_operation<MultigridSolve>(*program_, std::move(name), problem, corrections));
 }
 
 ControlBuilder SimulationBase::add_tridiagonal_solve(std::string name, const TridiagonalProblem& problem) {

@@ -53,5 +53,18 @@ INSTANTIATE_TEST_SUITE_P(Solvers, WallFunction,
                          testing::Values(SolverKind::kMultigrid, SolverKind::kFourier, SolverKind::kLines,
                                          SolverKind::kTridiagonal));
 
+TEST(WallCondition, TakesAnOffsetFromAField) {
+  // Multigrid, Fourier modes and lines.
+  for (const auto& [period_patch_count, axes] : {std::pair(2, std::vector{0, 1}), {1, {0, 1}}, {2, {0}}}) {
+    TestMesh mesh(2, {.root_patches = {3, period_patch_count}, .patch_cells = 4, .boundaries = {Boundary::kWall}});
+    const Field solution = mesh.add_field(get_zero, {.wall = reflect_odd});
+    const Field wall_values = mesh.add_field([](const Point& point) { return point[0] < 0.5 ? 1 : 4; });
+    mesh.simulation.add_elliptic_solve(
+        "solve", {.solution = solution, .axes = axes, .wall_offset = Operand(wall_values, 0, 2.0)});
+    mesh.run_steps();
+    EXPECT_LT(mesh.measure_max_error(solution, [](const Point& point) { return 1 + 3 * point[0]; }), 1e-9);
+  }
+}
+
 }  // namespace
 }  // namespace nudge::mesh
