@@ -92,6 +92,8 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [client-commands](client-commands.md): clients that pull, and fast commands.
 - [client-accuracy](client-accuracy.md): what a client may conclude from an absence.
 - [reading-results](reading-results.md): time series and parts of steps.
+- [results-on-demand](results-on-demand.md): `--set`, recomputed steps and NetCDF.
+- [reading-large-steps](reading-large-steps.md): parallel and sharded reads.
 - [cluster-report](cluster-report.md): one report although nodes die.
 - [observability](observability.md): collecting data for the dashboard and traces.
 - [dashboard-under-faults](dashboard-under-faults.md): a dashboard that stays true during failures.

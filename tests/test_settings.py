@@ -163,7 +163,6 @@ def test_copy_of_a_live_node_does_not_replace_it(start_node, tmp_path):
     wait_for_members("n0", "n1", "n3")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the resume stores the input's step count")
 def test_final_step_of_a_repeated_run_is_not_before_its_last_commit(data_directory):
     run_to_step(data_directory, 40)
     run_nudge("run", SMALL_WORKLOAD, "--cost-scale", 0, "--data-dir", data_directory)

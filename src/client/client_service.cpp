@@ -157,7 +157,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
                     .identity = identity_,
                     .shared_options = shared_options_,
                     .disk_id = control.get_disk_id()};
-  reply.final_step = control.get_settings().final_step;
+  reply.final_step = std::max(control.get_settings().final_step, reply.status.committed_step);
   const bool uses_disk = stored_run_ && !view_ && !has_ended(reply.status.state);
   reply.run_settings = uses_disk ? stored_run_->settings : control.get_settings();
   for (const auto& variable : uses_disk ? stored_run_->variables : control.get_variables()) {

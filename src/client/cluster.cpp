@@ -376,7 +376,7 @@ StatusReply Cluster::get_status() {
   StoredCluster stored = open_directories();
   if (!stored.has_run() && is_in_use_) return {.status = {RunState::kPaused, kStartingReason}};
   StatusReply reply{.status = stored.get_status(),
-                    .final_step = stored.get_final_step(),
+                    .final_step = std::max(stored.get_final_step(), stored.get_run().committed_step),
                     .consumers = list_consumers(stored.get_run().variables),
                     .identity = stored.get_run().identity,
                     .settings = read_stored_settings(stored.get_run().settings, stored.get_run().variables)};
