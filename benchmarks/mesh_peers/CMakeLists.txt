@@ -9,6 +9,9 @@ foreach(source ${nudge_sources})
   target_link_libraries(${name} PRIVATE nudge::nudge)
 endforeach()
 
+# Otherwise g++ does not vectorize a choice between two upwind values.
+target_compile_options(nudge_vortex PRIVATE -fno-trapping-math)
+
 add_executable(staging_designs EXCLUDE_FROM_ALL staging_designs.cpp)
 
 find_package(AMReX QUIET)

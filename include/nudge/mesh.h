@@ -47,8 +47,18 @@ using PayloadWindow = std::function<ByteRange(Step step, std::uint64_t size_byte
 /// Sets `flux` at the faces that Region::for_each_face visits for `axis`. It may skip the faces on walls, or a whole
 /// component, whose flux is then 0.
 using FluxFunction = std::function<void(Region&, int axis, const OutputView& flux)>;
+/// The fluxes along each axis, for a function that sets them all. The last has no values in 2D.
+using FluxArrays = std::array<OutputView, 3>;
 /// The length of a whole step. A reduction is awaited; those that a function reads need awaits.
 using TimestepSource = std::variant<double, Scalar, Reduction, std::function<double(const GlobalState&)>>;
+
+namespace detail {
+/// The user's function of a flux update.
+struct FluxSource {
+  std::function<void(Region&, int axis, const FluxArrays& fluxes)> compute_fluxes;
+  bool sets_all_axes = false;  ///< It then ignores `axis`.
+};
+}  // namespace detail
 
 class KernelOperation;
 class Operation;
@@ -61,6 +71,8 @@ class KernelBuilder {
 
   /// With its ghost cells, if it has a halo_width.
   KernelBuilder& reads(Field field);
+  /// With only some of its ghost cells. This replaces an earlier declaration, such as that of a flux update's input.
+  KernelBuilder& reads(Field field, GhostSelection ghosts);
   /// Without ghost cells, which saves the exchange.
   KernelBuilder& reads_local(Field field);
   /// The kernel sets every value of its region: its first execution and its audits fail if it skips one. A temporary
@@ -131,18 +143,28 @@ class SimulationBase : public Application {
   KernelBuilder add_kernel(std::string name, KernelFunction kernel);
   /// Advances `state` by -dt div flux, and conserves its integral across levels. compute_flux(region, axis, flux) is a
   /// FluxFunction, and may read `state` with ghost cells. With `auto axis`, the axis is a compile-time constant.
+  /// If the axes share intermediate values, use compute_flux(region, const FluxArrays& fluxes) instead.
   /// The input and output of `stage` inherit the wall, boundary kernels, is_admissible, prolongation
   /// and connection transforms of `state`, unless they have their own. They need its volume_weight.
   template <typename Function>
   KernelBuilder add_flux_update(const std::string& name, Field state, const TimestepSource& dt, Function compute_flux,
                                 const RungeKuttaOptions& stage = {}) {
-    const auto dispatch_axis = [compute_flux = std::move(compute_flux)](Region& region, int axis,
-                                                                        const OutputView& flux) {
-      if (axis == 0) compute_flux(region, std::integral_constant<int, 0>{}, flux);
-      if (axis == 1) compute_flux(region, std::integral_constant<int, 1>{}, flux);
-      if (axis == 2) compute_flux(region, std::integral_constant<int, 2>{}, flux);
+    constexpr bool kSetsAllAxes = std::invocable<const Function&, Region&, const FluxArrays&>;
+    const auto dispatch_axis = [compute_flux = std::move(compute_flux)](Region& region, [[maybe_unused]] int axis,
+                                                                        const FluxArrays& fluxes) {
+      if constexpr (kSetsAllAxes) {
+        detail::call_with_wide_vectors([&] { compute_flux(region, fluxes); });
+      } else {
+        const auto call_for_axis = [&](auto constant_axis) {
+          if (axis != constant_axis) return;
+          detail::call_with_wide_vectors([&] { compute_flux(region, decltype(constant_axis){}, fluxes[axis]); });
+        };
+        call_for_axis(std::integral_constant<int, 0>{});
+        call_for_axis(std::integral_constant<int, 1>{});
+        call_for_axis(std::integral_constant<int, 2>{});
+      }
     };
-    return add_flux_operations(name, state, dt, dispatch_axis, stage);
+    return add_flux_operations(name, state, dt, {dispatch_axis, kSetsAllAxes}, stage);
   }
   ControlBuilder add_control(std::function<void(Control&)> function);
   ControlBuilder add_while(Condition should_continue, const Body& body);
@@ -180,7 +202,7 @@ class SimulationBase : public Application {
 
  private:
   [[nodiscard]] const Program& get_compiled_program() const;
-  KernelBuilder add_flux_operations(std::string name, Field state, TimestepSource dt, FluxFunction compute_flux,
+  KernelBuilder add_flux_operations(std::string name, Field state, TimestepSource dt, detail::FluxSource flux_source,
                                     const RungeKuttaOptions& stage);
 
   std::shared_ptr<Program> program_;

@@ -42,6 +42,7 @@ struct LoopState {
   LoopFlags violations{};  ///< Nonzero after an access whose constant offset is not valid from every index.
   /// All ones if the index may be an upper face of the patch. At any other index of a loop, every output is valid.
   LoopFlags upper_face_mask{};
+  LoopValue margins{};  ///< How far the loop extends beyond the region: 4 bits for each side of each axis.
 };
 inline thread_local constinit LoopState loop_state;
 
@@ -93,23 +94,41 @@ struct OffsetSet {
   return int{distance >= 0} + int{distance > 0} + int{distance > 1};
 }
 
-[[nodiscard, gnu::always_inline]] constexpr std::uint64_t get_direction_bit(std::int64_t di, std::int64_t dj,
-                                                                            std::int64_t dk) {
-  return std::uint64_t{1} << (classify_distance(di) + 4 * classify_distance(dj) + 16 * classify_distance(dk));
+/// The offsets along one axis from the region's cells that an access covers in a loop.
+struct Reach {
+  [[nodiscard, gnu::always_inline]] bool is_small_constant() const {
+    return __builtin_constant_p(lower) && __builtin_constant_p(upper) && -kMaxConstantOffset <= lower &&
+           upper <= kMaxConstantOffset;
+  }
+  [[nodiscard, gnu::always_inline]] constexpr std::uint64_t get_distance_bits(int axis) const {
+    return get_distance_bit(axis, lower) | get_distance_bit(axis, upper);
+  }
+  /// The product of the three axes' factors has the direction bits of all their combinations.
+  [[nodiscard, gnu::always_inline]] constexpr std::uint64_t get_direction_factor(int axis) const {
+    return std::uint64_t{1} << (classify_distance(lower) << 2 * axis) | std::uint64_t{1}
+                                                                            << (classify_distance(upper) << 2 * axis);
+  }
+
+  std::int64_t lower = 0;
+  std::int64_t upper = 0;
+};
+
+[[nodiscard, gnu::always_inline]] inline Reach get_reach(int axis, std::int64_t distance) {
+  const int margins = static_cast<int>(loop_state.margins) >> 8 * axis;
+  return {distance - (margins & 15), distance + (margins >> 4 & 15)};
 }
 
-[[nodiscard, gnu::always_inline]] inline bool is_small_constant(std::int64_t distance) {
-  return __builtin_constant_p(distance) && -kMaxConstantOffset <= distance && distance <= kMaxConstantOffset;
+[[nodiscard, gnu::always_inline]] constexpr std::uint64_t get_direction_bits(Reach i, Reach j, Reach k) {
+  return i.get_direction_factor(0) * j.get_direction_factor(1) * k.get_direction_factor(2);
 }
 
 /// Sufficient conditions for a valid index that are cheap to test. `rule` decides about the other indices.
 struct IndexLimits {
   /// Zero if the offset is valid from every index of the running loop.
-  [[nodiscard, gnu::always_inline]] std::uint64_t find_violations(std::int64_t di, std::int64_t dj,
-                                                                  std::int64_t dk) const {
+  [[nodiscard, gnu::always_inline]] std::uint64_t find_violations(Reach i, Reach j, Reach k) const {
     const OffsetSet& invalid = invalid_offsets[static_cast<int>(loop_state.kind)];
-    return (invalid.distances & (get_distance_bit(0, di) | get_distance_bit(1, dj) | get_distance_bit(2, dk))) |
-           (invalid.directions & get_direction_bit(di, dj, dk));
+    return (invalid.distances & (i.get_distance_bits(0) | j.get_distance_bits(1) | k.get_distance_bits(2))) |
+           (invalid.directions & get_direction_bits(i, j, k));
   }
   [[nodiscard, gnu::always_inline]] bool allows_index(int i, int j, int k, int component, bool is_output) const {
     return (included.contains_index(i, j, k) && !(is_output && excluded.contains_index(i, j, k))) ||

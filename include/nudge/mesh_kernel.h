@@ -6,6 +6,7 @@
 #include <limits>
 #include <numeric>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "nudge/core.h"
@@ -77,6 +78,8 @@ class Region : public GlobalState {
 
   /// The values from before this kernel. Valid up to halo_width cells around the boxes if declared with reads.
   [[nodiscard]] virtual InputView read(Field field) const = 0;
+  /// One component of `field`, as component 0 of the view.
+  [[nodiscard]] virtual InputView read_component(Field field, int component) const = 0;
   /// The new values, initially zero and separate from those of read. Write every value inside the boxes, and no other.
   [[nodiscard]] virtual OutputView write(Field field) = 0;
   /// As read and write, for a kernel without interior tasks: the whole patch as one contiguous Fortran array
@@ -112,8 +115,10 @@ class Region : public GlobalState {
     has_run_loop_[axis] = true;
     for (Box box : get_boxes()) {
       if (box.upper[axis] == patch_cells || computes_fluxes()) ++box.upper[axis];
+      if (axis == known_face_axis_) ++box.lower[axis];
       // The unordered loop would discard the valid accesses to a flux along another axis.
-      if (!detail::kCanSpeculate || !is_speculative_ || (computes_fluxes() && axis != flux_axis_)) {
+      if (!detail::kCanSpeculate || !is_speculative_ ||
+          (computes_fluxes() && axis != flux_axis_ && flux_axis_ != kAllAxes)) {
         detail::run_loop<false>(box, axis, function);
       } else if (computes_fluxes()) {
         detail::run_unordered_loop(box, axis, function);
@@ -137,11 +142,50 @@ class Region : public GlobalState {
     for_each_cell([&](const Index& cell) { totals[cell[0]] = combine_values(totals[cell[0]], function(cell)); });
     return std::accumulate(columns.begin() + 1, columns.end(), columns.front(), combine_values);
   }
+  /// Returns a view of function(Index), such as a slope, for the region's cells and `CellMargins` of up to 4 cells
+  /// around them. The function returns a double, or a std::array of components. It is called in any order, and for
+  /// some cells twice.
+  template <Margins CellMargins = Margins{}, typename Function>
+  [[nodiscard, gnu::flatten]] InputView tabulate_cells(Function&& function) const {
+    constexpr int kPackedMargins = detail::pack_margins(CellMargins);
+    static_assert(kPackedMargins >= 0, "the margins of tabulate_cells must be from 0 to 4");
+    using Result = std::remove_cvref_t<std::invoke_result_t<Function&, const Index&>>;
+    using Values = std::conditional_t<std::is_arithmetic_v<Result>, std::array<double, 1>, Result>;
+    constexpr int kComponentCount = std::tuple_size_v<Values>;
+    const CellTable table = allocate_table(CellMargins, kComponentCount);
+    const auto store_values = [&function, output = table.output](const Index& cell) {
+      const Values values{function(cell)};
+      [&]<int... Components>(std::integer_sequence<int, Components...>) {
+        ((*output.get_address(cell, Components) = values[Components]), ...);
+      }
+      (std::make_integer_sequence<int, kComponentCount>{});
+    };
+    if (detail::kCanSpeculate && is_speculative_ && table.cells.get_extent(0) >= detail::kLaneCount) {
+      detail::run_overlapping_loop<kPackedMargins>(table.cells, store_values);
+    } else {
+      detail::run_loop<false>(table.cells, detail::kCellLoop, store_values, kPackedMargins);
+    }
+    return table.input;
+  }
 
  protected:
+  static constexpr int kAllAxes = 3;
+
+  struct CellTable {
+    Box cells;
+    OutputView output;  ///< For get_address alone.
+    InputView input;
+  };
+
   ~Region() = default;
-  /// Makes for_each_face visit the upper faces of every box, and the faces along `axis` in any order.
-  void set_flux_axis(int axis) { flux_axis_ = axis; }
+  /// Returns an uninitialized array over the region's cells and `margins`.
+  [[nodiscard]] virtual CellTable allocate_table(const Margins& margins, int component_count) const = 0;
+  /// Makes for_each_face visit the upper faces of every box, and the faces along `axis`, which may be kAllAxes, in any
+  /// order. It skips the lowest layer of faces along `known_face_axis`, unless that is -1.
+  void set_flux_axis(int axis, int known_face_axis) {
+    flux_axis_ = axis;
+    known_face_axis_ = known_face_axis;
+  }
   [[nodiscard]] bool computes_fluxes() const { return flux_axis_ >= 0; }
   /// `kind` is the axis of a face loop, or kCellLoop.
   [[nodiscard]] bool has_run_loop(int kind) const { return has_run_loop_[kind]; }
@@ -150,8 +194,17 @@ class Region : public GlobalState {
 
  private:
   int flux_axis_ = -1;
+  int known_face_axis_ = -1;
   mutable std::array<bool, detail::kCellLoop + 1> has_run_loop_{};
   bool is_speculative_ = false;
 };
+
+/// Returns `kernel` with a second copy of its code, and of all that it calls in this source file, for processors with
+/// AVX2. Both copies give the same results. Flux functions get this without asking. A function that is called through a
+/// pointer, as by std::bind_front, is not copied.
+template <typename Kernel>
+[[nodiscard]] auto vectorize_kernel(Kernel kernel) {
+  return [kernel = std::move(kernel)](Region& region) { detail::call_with_wide_vectors([&] { kernel(region); }); };
+}
 
 }  // namespace nudge::mesh

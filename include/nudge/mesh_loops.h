@@ -9,6 +9,12 @@
 
 namespace nudge::mesh::detail {
 
+#ifdef __AVX512F__
+inline constexpr int kLaneCount = 8;
+#else
+inline constexpr int kLaneCount = 4;
+#endif
+
 /// Memory that the code after a loop will access. The loop prefetches a part per row, so that it arrives meanwhile.
 struct PrefetchQueue {
   static constexpr int kSegmentBytes = 256;
@@ -27,9 +33,11 @@ inline thread_local constinit PrefetchQueue prefetch_queue;
 
 /// Calls `function`, and returns the violations of its accesses. See mesh_index_limits.h.
 template <bool IsSpeculative, typename Function>
-std::uint64_t visit_index(Function& function, int kind, int i, int j, int k, std::uint64_t upper_face_mask = ~0ULL) {
+std::uint64_t visit_index(Function& function, int kind, int i, int j, int k, std::uint64_t upper_face_mask = ~0ULL,
+                          int margins = 0) {
   loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}, {}};
   loop_state.upper_face_mask = LoopFlags{upper_face_mask};
+  loop_state.margins = LoopValue{margins};
   function(Index{i, j, k});
   return static_cast<std::uint64_t>(loop_state.violations);
 }
@@ -41,14 +49,15 @@ inline void end_loop(std::uint64_t violations) {
 
 /// Visits `box` in memory order. If IsSpeculative, `kind` must be kCellLoop.
 template <bool IsSpeculative, typename Function>
-void run_loop(const Box& box, int kind, Function& function) {
+void run_loop(const Box& box, int kind, Function& function, int margins = 0) {
   const auto [lower_i, lower_j, lower_k] = box.lower;
   const auto [upper_i, upper_j, upper_k] = box.upper;
   if (lower_i >= upper_i || lower_j >= upper_j) return;
   auto violations = static_cast<std::uint64_t>(loop_state.violations);
   for (int k = lower_k; k < upper_k; ++k) {
     for (int j = lower_j; j < upper_j; ++j) {
-      for (int i = lower_i; i < upper_i; ++i) violations |= visit_index<IsSpeculative>(function, kind, i, j, k, 0);
+      for (int i = lower_i; i < upper_i; ++i)
+        violations |= visit_index<IsSpeculative>(function, kind, i, j, k, 0, margins);
     }
   }
   end_loop(violations);
@@ -80,11 +89,6 @@ void run_speculative_face_loop(const Box& box, int axis, const Index& patch_shap
 /// then the remaining columns, so no row has a scalar epilogue.
 template <typename Function>
 void run_unordered_loop(const Box& box, int kind, Function& function) {
-#ifdef __AVX512F__
-  constexpr int kLaneCount = 8;
-#else
-  constexpr int kLaneCount = 4;
-#endif
   const auto [lower_i, lower_j, lower_k] = box.lower;
   const auto [upper_i, upper_j, upper_k] = box.upper;
   if (lower_i >= upper_i || lower_j >= upper_j) return;
@@ -113,6 +117,63 @@ void run_unordered_loop(const Box& box, int kind, Function& function) {
   }
   for (const std::uint64_t flags : lane_violations) violations |= flags;
   end_loop(violations);
+}
+
+/// Returns the value of LoopState::margins, or -1 if a margin is out of range.
+[[nodiscard]] constexpr int pack_margins(const Margins& margins) {
+  int bits = 0;
+  for (int side = 0; side < 6; ++side) {
+    const int width = (side % 2 == 0 ? margins.lower : margins.upper)[side / 2];
+    if (width < 0 || width > kMaxConstantOffset) return -1;
+    bits |= width << 4 * side;
+  }
+  return bits;
+}
+
+/// A speculative loop over `box`, which extends beyond the region by `PackedMargins`, and whose rows have at least
+/// kLaneCount cells. The last vector of a row overlaps the one before, so `function` must be idempotent.
+template <int PackedMargins, typename Function>
+void run_overlapping_loop(const Box& box, Function& function) {
+  const auto [lower_i, lower_j, lower_k] = box.lower;
+  const auto [upper_i, upper_j, upper_k] = box.upper;
+  auto violations = static_cast<std::uint64_t>(loop_state.violations);
+  std::uint64_t lane_violations[kLaneCount]{};
+  for (int k = lower_k; k < upper_k; ++k) {
+    for (int j = lower_j; j < upper_j; ++j) {
+      for (int start = lower_i; start < upper_i; start += kLaneCount) {
+        const int i = start < upper_i - kLaneCount ? start : upper_i - kLaneCount;
+#ifndef __clang__
+#pragma GCC ivdep
+#pragma GCC unroll 1
+#endif
+        for (int lane = 0; lane < kLaneCount; ++lane) {
+          lane_violations[lane] |= visit_index<true>(function, kCellLoop, i + lane, j, k, 0, PackedMargins);
+        }
+      }
+    }
+  }
+  for (const std::uint64_t flags : lane_violations) violations |= flags;
+  end_loop(violations);
+}
+
+// Without reassociation and contraction, the width of a vector changes no result.
+#if defined(__x86_64__) && !defined(__AVX2__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+template <typename Function>
+[[gnu::target("avx2"), gnu::flatten]] void call_with_avx2(const Function& function) {
+  function();
+}
+#define NUDGE_SELECTS_AVX2
+#endif
+
+/// Calls `function`, with all that it calls compiled for AVX2 if this processor has that.
+template <typename Function>
+void call_with_wide_vectors(const Function& function) {
+#ifdef NUDGE_SELECTS_AVX2
+  if constexpr (kCanSpeculate) {
+    if (__builtin_cpu_supports("avx2")) return call_with_avx2(function);
+  }
+#endif
+  function();
 }
 
 }  // namespace nudge::mesh::detail

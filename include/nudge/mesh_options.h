@@ -123,6 +123,13 @@ struct FieldOptions {
   std::array<bool, 3> volume_weight_axes{true, true, true};
 };
 
+/// The ghost cells of a field that one kernel reads. Only these are exchanged.
+struct GhostSelection {
+  std::optional<Index> widths;  ///< By axis, from 0 to the halo_width, which is the default.
+  /// All if it is empty. If it omits some, only the views of Region::read_component have ghost cells.
+  std::vector<int> components;
+};
+
 struct ReductionOptions {
   int size = 1;  ///< The number of elements, each reduced separately.
   /// 0: awaits gives the latest result of this step. n > 0: the last result of n steps ago, up to kMaxReductionLag.

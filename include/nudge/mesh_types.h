@@ -49,6 +49,17 @@ struct Box {
   friend constexpr bool operator==(const Box&, const Box&) = default;
 };
 
+/// Numbers of cells beyond the lower and the upper faces of a box, by axis.
+struct Margins {
+  Index lower{};
+  Index upper{};
+};
+
+/// The cells on both sides of the faces along `axis` have these margins, with a `width` of 1.
+[[nodiscard]] constexpr Margins get_axis_margins(int axis, int width = 1) {
+  return {shift_index({}, axis, width), shift_index({}, axis, width)};
+}
+
 /// Handles, returned by the add_ functions of Simulation.
 struct Field {
   std::uint32_t index = 0;
@@ -97,13 +108,16 @@ struct ArrayView {
       discard_flags |= -std::int64_t{limits.included.k_range.lower} >> 63;
       upper_face_mask &= ~detail::get_distance_bit(2, 0);
     }
-    if (detail::is_small_constant(di) && detail::is_small_constant(dj) && detail::is_small_constant(dk) &&
-        !(kIsOutput && (di | dj | dk) != 0)) {
-      violations |= limits.find_violations(di, dj, dk);
+    const detail::Reach reach_i = detail::get_reach(0, di), reach_j = detail::get_reach(1, dj),
+                        reach_k = detail::get_reach(2, dk);
+    const bool is_shifted = (di | dj | dk | static_cast<int>(loop_state.margins)) != 0;
+    if (reach_i.is_small_constant() && reach_j.is_small_constant() && reach_k.is_small_constant() &&
+        !(kIsOutput && is_shifted)) {
+      violations |= limits.find_violations(reach_i, reach_j, reach_k);
       loop_state.violations = detail::LoopFlags{static_cast<std::uint64_t>(loop_state.violations) | violations};
       if (loop_state.is_speculative != detail::LoopValue{}) {
         if constexpr (!kIsOutput) return origin[get_offset(i, j, k, component & ~bad_component_mask)];
-        discard_flags |= limits.find_violations(0, 0, 0) & upper_face_mask;
+        discard_flags |= limits.find_violations({}, {}, {}) & upper_face_mask;
         const std::uintptr_t valid_mask = ((discard_flags | -discard_flags) >> 63U) - 1;
         const auto row = reinterpret_cast<std::uintptr_t>(origin) + get_offset(0, j, k, component) * sizeof(Value);
         return reinterpret_cast<Value*>((row & valid_mask) |

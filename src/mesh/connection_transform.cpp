@@ -117,7 +117,7 @@ void transform_ghosts(const PatchStage& stage, Field field, const FieldSpec& spe
   for (int axis = 0; axis < spec.dimension_count; ++axis) {
     for (const bool is_upper : {false, true}) {
       const Connection* connection = topology.find_transform(stage.get_location(), axis, is_upper);
-      if (connection == nullptr) continue;
+      if (connection == nullptr || (spec.sent_ghosts && spec.sent_ghosts->widths[axis] == 0)) continue;
       ConnectionValues ghosts{field, false, is_upper, stage.get_geometry(), spec.owned_box, padded};
       ghosts.box.lower[axis] = is_upper ? spec.owned_box.upper[axis] : -spec.halo_width;
       ghosts.box.upper[axis] = ghosts.box.lower[axis] + spec.halo_width;

@@ -11,28 +11,30 @@ namespace nudge::mesh {
 namespace {
 
 /// The fluxes of a tile along one axis. Those of all axes, with the tile's inputs, then stay in the cache.
-constexpr std::size_t kTileValueCount = 20 << 10;
+constexpr std::size_t kTileValueCount = 10 << 10;
 
-/// A tile has whole rows.
-Index compute_tile_shape(const FieldSpec& field) {
+/// A tile has whole rows. Each computes its own faces along axis 1 in 3D, and the margins of its tables, so thin tiles
+/// repeat much work. Along the last axis, a tile can take its lowest faces from the tile before.
+Index compute_tile_shape(const FieldSpec& field, bool sets_all_axes) {
+  const int last_axis = field.dimension_count - 1;
   Index shape = field.owned_box.upper;
-  // Thinner tiles would compute too many faces twice.
-  while (field.count_values({{}, shape}) > kTileValueCount && std::max(shape[1], shape[2]) > 8) {
-    int& longer = shape[shape[1] > shape[2] ? 1 : 2];
-    longer = (longer + 1) / 2;
+  for (const auto& [axis, min_extent] : {std::pair{last_axis, sets_all_axes ? 16 : 4}, std::pair{1, 16}}) {
+    while (field.count_values({{}, shape}) > kTileValueCount && shape[axis] >= 2 * min_extent - 1) {
+      shape[axis] = (shape[axis] + 1) / 2;
+    }
   }
   return shape;
 }
 
 Box get_tile_faces(const Box& tile, int axis) { return {tile.lower, shift_index(tile.upper, axis, 1)}; }
 
-/// Valid until this thread's next call.
+/// The last axis varies fastest. Valid until this thread's next call.
 std::span<const Box> list_tiles(std::span<const Box> boxes, const Index& shape) {
   thread_local std::vector<Box> tiles;
   tiles.clear();
   for (const Box& box : boxes) {
-    for (int k = box.lower[2]; k < box.upper[2]; k += shape[2]) {
-      for (int j = box.lower[1]; j < box.upper[1]; j += shape[1]) {
+    for (int j = box.lower[1]; j < box.upper[1]; j += shape[1]) {
+      for (int k = box.lower[2]; k < box.upper[2]; k += shape[2]) {
         tiles.push_back(intersect_boxes(box, shift_box({{}, shape}, {0, j, k})));
       }
     }
@@ -92,17 +94,17 @@ class BoundaryFluxLayout {
 
 class FluxUpdate final : public KernelOperation {
  public:
-  FluxUpdate(const Program& program, std::string kernel_name, Field state, TimestepSource dt, FluxFunction compute_flux,
-             const RungeKuttaOptions& stage)
+  FluxUpdate(const Program& program, std::string kernel_name, Field state, TimestepSource dt,
+             detail::FluxSource flux_source, const RungeKuttaOptions& stage)
       : KernelOperation(std::move(kernel_name)),
         state_(state),
         input_(stage.input.value_or(state)),
         output_(stage.output.value_or(state)),
         weight_(stage.weight),
         dt_(std::move(dt)),
-        compute_flux_(std::move(compute_flux)),
+        flux_source_(std::move(flux_source)),
         fluxes_(create_flux_specs(program, state)),
-        tile_shape_(compute_tile_shape(program.fields[state.index])) {
+        tile_shape_(compute_tile_shape(program.fields[state.index], flux_source_.sets_all_axes)) {
     const FieldSpec& state_spec = program.fields[state.index];
     for (const Field field : {state_, input_, output_}) {
       const FieldSpec& spec = program.fields.at(field.index);
@@ -164,38 +166,71 @@ class FluxUpdate final : public KernelOperation {
     const BoundaryFluxLayout layout = get_boundary_layout(stage);
     const InputView factors =
         compute_divergence_factors(field, region.get_geometry(), divergence.dt, get_bounding_box(region.get_boxes()));
+    Box former_tile;
     for (const Box& tile : list_tiles(region.get_boxes(), tile_shape_)) {
       prefetch_in_loops(divergence, tile);
-      const FluxViews fluxes = compute_fluxes(region, tile);
+      const FluxViews fluxes = compute_fluxes(region, tile, std::exchange(former_tile, tile));
       divergence.apply_fluxes(tile, fluxes, factors);
       if (is_boundary_task) save_boundary_fluxes(task, layout, tile, fluxes, weight_ * divergence.dt);
     }
   }
 
-  /// The views are valid until this thread's next call.
-  [[nodiscard]] FluxViews compute_fluxes(TaskRegion& region, const Box& tile) const {
-    thread_local std::array<std::vector<double>, 3> buffers;
-    FluxViews views;
-    for (int axis = 0; axis < std::ssize(fluxes_); ++axis) {
-      const std::size_t value_count = fluxes_[axis].count_values(get_tile_faces(tile, axis));
-      buffers[axis].resize(std::max(buffers[axis].size(), value_count + kCacheLineValueCount));
-      double* values = align_down(buffers[axis].data() + kCacheLineValueCount);
-      std::memset(values, 0, value_count * sizeof(double));
-      views[axis] = call_flux_function(region, tile, axis, values);
+  /// The views are valid until this thread's next call, which passes `tile` as `former_tile`.
+  [[nodiscard]] FluxViews compute_fluxes(TaskRegion& region, const Box& tile, const Box& former_tile) const {
+    thread_local std::vector<double> shared_buffer;
+    const int last_axis = static_cast<int>(fluxes_.size()) - 1;
+    const FieldSpec& last_flux = fluxes_[last_axis];
+    const Box shared_faces = get_layer(tile, last_axis, tile.lower[last_axis]);
+    // A contribution, or the flux along another axis, might depend on both faces of a cell.
+    const bool shares_faces = !former_tile.is_empty() && !flux_source_.sets_all_axes &&
+                              accesses.contributed_reductions.empty() &&
+                              get_layer(former_tile, last_axis, former_tile.upper[last_axis]) == shared_faces;
+    const OutputView shared_fluxes = make_scratch_view(shared_buffer, last_flux, shared_faces);
+    if (shares_faces) {
+      copy_values(last_flux, make_input_view(view_buffer(former_tile, last_axis)), shared_fluxes, shared_faces);
     }
+    FluxArrays arrays;
+    FluxViews views;
+    for (int axis = 0; axis <= last_axis; ++axis) {
+      arrays[axis] = clear_buffer(tile, axis);
+      views[axis] = make_input_view(arrays[axis]);
+      if (flux_source_.sets_all_axes && axis < last_axis) continue;
+      call_flux_function(region, tile, axis, arrays, shares_faces && axis == last_axis ? axis : -1);
+    }
+    if (shares_faces) copy_values(last_flux, make_input_view(shared_fluxes), arrays[last_axis], shared_faces);
     return views;
   }
 
-  /// Returns the view of `values`, which hold the faces of `tile` along `axis`.
-  InputView call_flux_function(TaskRegion& region, const Box& tile, int axis, double* values) const {
+  /// Views this thread's buffer for `axis` as the faces of `tile`.
+  [[nodiscard]] OutputView view_buffer(const Box& tile, int axis) const {
+    thread_local std::array<std::vector<double>, 3> buffers;
     const Box faces = get_tile_faces(tile, axis);
-    OutputView view = make_view(values, faces, fluxes_[axis].component_count);
-    const InputView result = make_input_view(view);
-    const AccessRule rule{.field = &fluxes_[axis], .interior_box = faces, .is_output = true, .is_interior_task = true};
-    view.limits = rule.get_limits();
-    region.select_flux_box(tile, axis);
-    compute_flux_(region, axis, view);
-    return result;
+    buffers[axis].resize(std::max(buffers[axis].size(), fluxes_[axis].count_values(faces) + kCacheLineValueCount));
+    return make_view(align_down(buffers[axis].data() + kCacheLineValueCount), faces, fluxes_[axis].component_count);
+  }
+
+  [[nodiscard]] OutputView clear_buffer(const Box& tile, int axis) const {
+    const OutputView view = view_buffer(tile, axis);
+    std::memset(view.get_address(tile.lower), 0, view.component_count * view.component_stride * sizeof(double));
+    return view;
+  }
+
+  /// Sets the faces of `tile` along `axis`, or along all axes if the function does. See Region::set_flux_axis.
+  void call_flux_function(TaskRegion& region, const Box& tile, int axis, FluxArrays arrays, int known_face_axis) const {
+    const bool sets_all_axes = flux_source_.sets_all_axes;
+    std::array<AccessRule, 3> rules;
+    for (int flux_axis = 0; flux_axis < std::ssize(fluxes_); ++flux_axis) {
+      if (flux_axis != axis && !sets_all_axes) continue;
+      rules[flux_axis] = {.field = &fluxes_[flux_axis],
+                          .interior_box = get_tile_faces(tile, flux_axis),
+                          .is_output = true,
+                          .is_interior_task = true};
+      arrays[flux_axis].limits = rules[flux_axis].get_limits();
+    }
+    // A rule without a field allows no index.
+    if (sets_all_axes && fluxes_.size() == 2) arrays[2].limits = rules[2].get_limits();
+    region.select_flux_box(tile, sets_all_axes ? TaskRegion::kAllAxes : axis, known_face_axis);
+    flux_source_.compute_fluxes(region, axis, arrays);
   }
 
   void check_outputs(const PatchStage& stage, TaskContext& /*task*/, const RegionShape& shape,
@@ -207,7 +242,14 @@ class FluxUpdate final : public KernelOperation {
           check_written_fluxes(stage, fluxes_[axis], get_tile_faces(tile, axis), face_loop_axes[axis],
                                [&](std::span<const MutableBytes> flux) {
                                  if (OutputAccessObserver::is_active()) region.set_speculative(false);
-                                 call_flux_function(region, tile, axis, view_as<double>(flux[0]).data());
+                                 FluxArrays arrays;
+                                 for (int other = 0; other < std::ssize(fluxes_) && flux_source_.sets_all_axes;
+                                      ++other) {
+                                   arrays[other] = clear_buffer(tile, other);
+                                 }
+                                 arrays[axis] = make_view(view_as<double>(flux[0]).data(), get_tile_faces(tile, axis),
+                                                          fluxes_[axis].component_count);
+                                 call_flux_function(region, tile, axis, arrays, -1);
                                });
         }
       }
@@ -234,7 +276,7 @@ class FluxUpdate final : public KernelOperation {
   Field output_;
   double weight_;
   TimestepSource dt_;
-  FluxFunction compute_flux_;
+  detail::FluxSource flux_source_;
   std::vector<FieldSpec> fluxes_;
   Index tile_shape_;
   BlockId boundary_fluxes_ = 0;
@@ -259,9 +301,9 @@ class FluxUpdateCorrection final : public FluxCorrection {
 }  // namespace
 
 KernelBuilder SimulationBase::add_flux_operations(std::string name, Field state, TimestepSource dt,
-                                                  FluxFunction compute_flux, const RungeKuttaOptions& stage) {
+                                                  detail::FluxSource flux_source, const RungeKuttaOptions& stage) {
   auto& update = program_->add_operation<FluxUpdate>(*program_, std::move(name), state, std::move(dt),
-                                                     std::move(compute_flux), stage);
+                                                     std::move(flux_source), stage);
   for (const auto& field : {stage.input, stage.output}) program_->stage_fields.add_stage(field.value_or(state), state);
   if (program_->topology.get_options().max_level > 0 || program_->topology.has_transforms()) {
     append_flux_correction(*program_, std::make_unique<FluxUpdateCorrection>(*program_, update));

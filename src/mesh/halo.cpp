@@ -1,9 +1,11 @@
 #include "mesh/halo.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "mesh/connection_transform.h"
 #include "mesh/edge_extrapolation.h"
+#include "mesh/ghost_selection.h"
 #include "mesh/prolongation.h"
 #include "mesh/volume_weights.h"
 #include "mesh/walls.h"
@@ -110,6 +112,52 @@ void prolong_ghosts(const PatchStage& stage, const FieldSpec& field, std::span<c
   });
 }
 
+/// False if the message over `link` has nothing of `field`.
+bool carries_field(const FieldSpec& field, const Link& link) {
+  for (int axis = 0; axis < 3 && field.sent_ghosts; ++axis) {
+    if (link.direction[axis] != 0 && field.sent_ghosts->widths[axis] == 0) return false;
+  }
+  return field.corner_ghosts || link.is_face();
+}
+
+/// Null if the message over `link` has the whole halo of `field`, if any.
+const GhostSubset* find_sent_subset(const FieldSpec& field, const Link& link) {
+  return field.sent_ghosts && !link.is_finer() && !link.is_coarser() ? &*field.sent_ghosts : nullptr;
+}
+
+std::size_t count_sent_values(const FieldSpec& field, const Link& link, const Box& box) {
+  const GhostSubset* subset = find_sent_subset(field, link);
+  return box.count_indices() * (field.component_count - (subset ? std::popcount(subset->omitted_components) : 0));
+}
+
+/// Copies `box` of the components that travel over `link`. The message, which is the target if `is_packing` and else
+/// the source, has only those.
+void copy_sent_values(const FieldSpec& field, const Link& link, StridedPointer<const double> source,
+                      StridedPointer<double> target, const Box& box, bool is_packing) {
+  const GhostSubset* subset = find_sent_subset(field, link);
+  ArrayExtents extents(field, box);
+  if (subset == nullptr || subset->omitted_components == 0) return copy_array(source, target, extents);
+  extents.component_count = 1;
+  for (int component = 0; component < field.component_count; ++component) {
+    const bool is_sent = subset->has_component(component);
+    if (is_sent) copy_array(source, target, extents);
+    if (is_sent || is_packing) source.first += source.component_stride;
+    if (is_sent || !is_packing) target.first += target.component_stride;
+  }
+}
+
+/// True if receive_halos writes ghost cells that are not among the read_ghosts of `field`.
+bool fills_unread_ghosts(const PatchStage& stage, const FieldSpec& field) {
+  const Topology& topology = stage.program.topology;
+  if (field.sent_ghosts != field.read_ghosts) return true;
+  for (int face = 0; face < 2 * field.dimension_count; ++face) {
+    if (topology.touches_wall(stage.get_location(), face / 2, face % 2 == 1)) return true;
+  }
+  return std::ranges::any_of(stage.get_links(), [&](const Link& link) {
+    return carries_field(field, link) && find_sent_subset(field, link) == nullptr;
+  });
+}
+
 Box get_received_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   return (link.is_coarser() ? get_sent_box : get_ghost_box)(topology, field, link);
 }
@@ -117,10 +165,12 @@ Box get_received_box(const Topology& topology, const FieldSpec& field, const Lin
 }  // namespace
 
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
-  if (!field.corner_ghosts && !link.is_face()) return {};
+  if (!carries_field(field, link)) return {};
+  const GhostSubset* subset = find_sent_subset(field, link);
   const Box neighbor = topology.get_neighbor_box(link);
   const auto get_margin = [&](int axis) {
-    return link.direction[axis] != 0 || field.corner_ghosts ? field.exchange_width : 0;
+    if (link.direction[axis] == 0 && !field.corner_ghosts) return 0;
+    return subset ? subset->widths[axis] : field.exchange_width;
   };
   const auto get_lower = [&](int axis) { return std::max(neighbor.lower[axis], -get_margin(axis)); };
   const auto get_upper = [&](int axis) {
@@ -158,8 +208,7 @@ std::vector<InputView>& get_source_list() {
 }
 
 bool HaloExchange::uses_link(const Link& link) const {
-  const auto has_corner_ghosts = [this](Field field) { return specs_[field.index].corner_ghosts; };
-  return link.is_face() || std::ranges::any_of(fields_, has_corner_ghosts);
+  return std::ranges::any_of(fields_, [&](Field field) { return carries_field(specs_[field.index], link); });
 }
 
 bool HaloExchange::is_receiver(const Link& link) const {
@@ -190,7 +239,7 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
     for (std::size_t index = 0; index < fields_.size(); ++index) {
       const FieldSpec& spec = specs_[fields_[index].index];
       boxes[index] = get_sent_box(program.topology, spec, reverse);
-      value_count += spec.count_values(boxes[index]);
+      value_count += count_sent_values(spec, link, boxes[index]);
     }
     double* values =
         view_as<double>(task.send(link.id, channel_.get_send_tag(link), value_count * sizeof(double))).data();
@@ -203,9 +252,9 @@ void HaloExchange::send_halos(TaskContext& task, std::span<const InputView> sour
       } else if (link.is_coarser()) {
         restrict_weighted_values(spec, stage_.get_geometry(), sources[index], make_view(values, box), box, false);
       } else {
-        copy_values(spec, sources[index], make_view(values, box), box);
+        copy_sent_values(spec, link, {sources[index], box.lower}, {values, box}, box, true);
       }
-      values += spec.count_values(box);
+      values += count_sent_values(spec, link, box);
     }
   }
 }
@@ -228,7 +277,7 @@ std::span<const ReceivedHalo> HaloExchange::list_received_halos(const TaskContex
     // The halos of a field that no kernel has written are empty.
     if (box.is_empty() || values == nullptr) return values;
     halos.push_back({slot, &link, values, box});
-    return values + field.count_values(box);
+    return values + count_sent_values(field, link, box);
   };
   for (const Link& link : stage_.get_links()) {
     if (fields_.empty() || !uses_link(link)) continue;
@@ -264,8 +313,9 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
   const std::span<const ReceivedHalo> halos = list_received_halos(task);
-  thread_local std::vector<PaddedField> wall_fields;
+  thread_local std::vector<PaddedField> wall_fields, selected_fields;
   wall_fields.clear();
+  selected_fields.clear();
   for (std::size_t field_index = 0; field_index < all_fields_.size(); ++field_index) {
     const FieldSpec& field = specs_[all_fields_[field_index].index];
     const InputView current = view_field(field, task.read_block(get_current_block(all_fields_[field_index])));
@@ -277,7 +327,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
     const auto copy_unprolonged_values = [&] {
       for (const ReceivedHalo& halo : halos) {
         if (halo.slot != field_index || halo.link->is_coarser()) continue;
-        copy_values(field, halo.get_view(), padded, halo.box);
+        copy_sent_values(field, *halo.link, {halo.values, halo.box}, {padded, halo.box.lower}, halo.box, false);
         if (field.repeats_last_ghost && halo.link->is_finer()) repeat_last_ghost(field, *halo.link, halo.box, padded);
       }
       // After the halos, so that the patch keeps its own values on the faces that it shares.
@@ -290,9 +340,13 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
     }
     if (program.topology.has_transforms()) transform_ghosts(stage_, all_fields_[field_index], field, padded);
     if (field.fills_walls) wall_fields.push_back({all_fields_[field_index], padded});
+    if (field.read_ghosts) selected_fields.push_back({all_fields_[field_index], padded});
     views[field_index] = make_input_view(padded);
   }
   fill_walls(stage_, task, wall_fields, loop_depth);
+  for (const auto& [field, padded] : selected_fields) {
+    if (fills_unread_ghosts(stage_, specs_[field.index])) invalidate_unread_ghosts(specs_[field.index], padded);
+  }
   return std::span(views).first(all_fields_.size());
 }
 

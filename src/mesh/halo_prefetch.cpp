@@ -32,7 +32,8 @@ std::span<const Field> get_prefetched_fields(const PatchStage& stage) {
 HaloExchange get_prefetch_exchange(const PatchStage& stage) {
   const Operation& operation = stage.get_operation();
   const std::uint32_t sequence = stage.get_cursor().exchange_count + (operation.get_exchanged_fields().empty() ? 0 : 1);
-  return {stage, get_prefetched_fields(stage), MessageChannel(operation.prefetch_target, sequence)};
+  return {stage, get_prefetched_fields(stage), MessageChannel(operation.prefetch_target, sequence), kAllLinks,
+          stage.program.operations[operation.prefetch_target]->field_specs};
 }
 
 /// The block that holds the values which `field` has after the current operation.

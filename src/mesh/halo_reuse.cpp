@@ -7,11 +7,17 @@ namespace {
 
 using FieldSet = std::bitset<kMaxFieldCount>;
 
+bool reads_all_ghosts(const Operation& operation, Field field) {
+  return !operation.accesses.ghost_selections.contains(field.index);
+}
+
 /// The fields that are unchanged since an exchange after `operation`, if `is_exchanged` has those before it.
 FieldSet update_exchanged_fields(const Operation& operation, FieldSet is_exchanged) {
   // The halos of a substep are interpolated in time.
   if (!operation.scope.is_in_subcycle) {
-    for (const Field field : operation.accesses.halo_fields) is_exchanged.set(field.index);
+    for (const Field field : operation.accesses.halo_fields) {
+      if (reads_all_ghosts(operation, field)) is_exchanged.set(field.index);
+    }
   }
   for (const Field field : operation.accesses.written_fields) is_exchanged.reset(field.index);
   return operation.restores_fields() ? FieldSet{} : is_exchanged;
@@ -52,7 +58,8 @@ void compile_halo_reuse(Program& program) {
   }
   for (Operation* operation : operations) {
     for (const Field field : operation->get_exchanged_fields()) {
-      if (program.fields[field.index].halo_block && !contains_handle(operation->accesses.written_fields, field)) {
+      if (program.fields[field.index].halo_block && reads_all_ghosts(*operation, field) &&
+          !contains_handle(operation->accesses.written_fields, field)) {
         operation->saved_halo_fields.push_back(field);
       }
     }

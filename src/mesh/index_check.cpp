@@ -46,9 +46,22 @@ std::string describe_cause(const AccessRule& rule, const Index& index) {
   if (depth > field.halo_width) {
     return fmt::format("that needs a halo_width of at least {}, but the field has {}", depth, field.halo_width);
   }
+  if (!rule.has_ghosts && field.read_ghosts) {
+    return "that is a ghost cell, and the kernel's reads selects components; list this one there, and get its view "
+           "from "
+           "read_component";
+  }
   if (!rule.has_ghosts) {
     return "that is a ghost cell; a kernel needs reads instead of reads_local, a refinement criterion needs the field "
            "in halo_fields, and the initializer has no ghost cells";
+  }
+  if (field.read_ghosts) {
+    const auto distances = get_distances(field.owned_box, index);
+    for (int axis = 0; axis < field.dimension_count; ++axis) {
+      if (distances[axis] <= field.read_ghosts->widths[axis]) continue;
+      return fmt::format("that needs a ghost width of {} along axis {}, but the kernel's reads selects {}",
+                         distances[axis], axis, field.read_ghosts->widths[axis]);
+    }
   }
   return "that is an edge or corner ghost cell, which needs corner_ghosts = true";
 }
@@ -58,12 +71,21 @@ Box get_included_box(const AccessRule& rule) {
   const FieldSpec& field = *rule.field;
   if (rule.is_output) return rule.is_interior_task ? rule.interior_box : field.owned_box;
   if (!rule.has_ghosts) return field.owned_box;
-  if (!rule.is_interior_task) return field.corner_ghosts ? field.get_padded_box() : field.owned_box;
+  if (!rule.is_interior_task)
+    return field.corner_ghosts && !field.read_ghosts ? field.get_padded_box() : field.owned_box;
   return rule.interior_box.is_empty() ? Box{} : field.get_stencil_box(rule.interior_box);
 }
 
 Box get_excluded_box(const AccessRule& rule) {
   return rule.is_output && !rule.is_interior_task ? rule.interior_box : Box{};
+}
+
+/// The distances along `axis` that are below `-lower` or above `upper`.
+constexpr std::uint64_t find_invalid_distances(int axis, int lower, int upper) {
+  constexpr int kMax = detail::kMaxConstantOffset;
+  const auto get_bits_below = [](int distance) { return detail::get_distance_bit(0, distance) - 1; };
+  const std::uint64_t valid = get_bits_below(std::min(upper, kMax) + 1) & ~get_bits_below(-std::min(lower, kMax));
+  return (get_bits_below(kMax + 1) & ~valid) * detail::get_distance_bit(axis, -kMax);
 }
 
 /// The offsets that may leave a field, or reach its corner ghosts, from some index of a loop of `kind`.
@@ -74,16 +96,13 @@ constexpr detail::OffsetSet find_invalid_offsets(int dimension_count, int field_
   detail::OffsetSet invalid;
   for (int axis = 0; axis < 3; ++axis) {
     const int width = axis < dimension_count ? halo_width : 0;
-    for (int distance = -detail::kMaxConstantOffset; distance <= detail::kMaxConstantOffset; ++distance) {
-      if (distance < -width || distance > width + get_slack(axis))
-        invalid.distances |= detail::get_distance_bit(axis, distance);
-    }
+    invalid.distances |= find_invalid_distances(axis, width, width + get_slack(axis));
   }
   for (int code = 0; code < 64 && !has_corners; ++code) {
     const Index offset{code % 4 - 1, code / 4 % 4 - 1, code / 16 - 1};
     int outside_count = 0;
     for (int axis = 0; axis < 3; ++axis) outside_count += int{offset[axis] < 0 || offset[axis] > get_slack(axis)};
-    if (outside_count > 1) invalid.directions |= detail::get_direction_bit(offset[0], offset[1], offset[2]);
+    if (outside_count > 1) invalid.directions |= std::uint64_t{1} << code;
   }
   return invalid;
 }
@@ -106,16 +125,20 @@ struct OffsetTable {
 }  // namespace
 
 bool AccessRule::allows_index(const Index& index) const {
-  if (is_output || !has_ghosts || is_interior_task || field->corner_ghosts) {
+  if (field == nullptr) return false;
+  if (is_output || !has_ghosts || is_interior_task) {
     return get_included_box(*this).contains_index(index) && !get_excluded_box(*this).contains_index(index);
   }
   const auto [di, dj, dk] = get_distances(field->owned_box, index);
-  const std::int64_t distance = std::max(std::max(di, dj), dk);
-  return distance == di + dj + dk && distance <= field->halo_width && (field->dimension_count == 3 || dk == 0);
+  const int width = field->halo_width;
+  const auto [width_i, width_j, width_k] =
+      field->read_ghosts ? field->read_ghosts->widths : Index{width, width, field->dimension_count == 3 ? width : 0};
+  return di <= width_i && dj <= width_j && dk <= width_k &&
+         (field->corner_ghosts || std::max(std::max(di, dj), dk) == di + dj + dk);
 }
 
 detail::IndexLimits AccessRule::get_limits() const {
-  if (is_output && OutputAccessObserver::is_active()) {
+  if (field == nullptr || (is_output && OutputAccessObserver::is_active())) {
     // No index passes the inline tests, so each access calls is_index_valid.
     detail::IndexLimits limits{.included = {}, .rule = this};
     std::ranges::fill(limits.invalid_offsets, detail::OffsetSet{~0ULL, ~0ULL});
@@ -129,11 +152,36 @@ detail::IndexLimits AccessRule::get_limits() const {
   std::ranges::copy(kTable.sets[field->dimension_count - 2][field->face_axis.value_or(detail::kCellLoop)][halo_width]
                                [is_interior_task || field->corner_ghosts],
                     limits.invalid_offsets);
+  if (!field->read_ghosts || is_output || !has_ghosts || is_interior_task) return limits;
+  for (int kind = 0; kind <= detail::kCellLoop; ++kind) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const int width = field->read_ghosts->widths[axis];
+      limits.invalid_offsets[kind].distances |=
+          find_invalid_distances(axis, width, width + int{field->face_axis == axis} - int{kind == axis});
+    }
+  }
+  return limits;
+}
+
+detail::IndexLimits get_table_limits(const Box& box, const Margins& margins) {
+  detail::IndexLimits limits{.included = convert_to_ranges(box)};
+  for (int kind = 0; kind <= detail::kCellLoop; ++kind) {
+    for (int axis = 0; axis < 3; ++axis) {
+      limits.invalid_offsets[kind].distances |=
+          find_invalid_distances(axis, margins.lower[axis], margins.upper[axis] - int{kind == axis});
+    }
+  }
   return limits;
 }
 
 std::string AccessRule::describe_violation(const Index& index, int component) const {
+  if (field == nullptr)
+    return "the fluxes along axis 2 are accessed, but the mesh is 2D; set only those of axes 0 and 1";
   const char* access = is_output ? "written" : "read";
+  if (is_single_component && component != 0) {
+    return fmt::format("field '{}' is read at component {} of a view from read_component, which has only component 0",
+                       field->name, component);
+  }
   if (component < 0 || component >= field->component_count) {
     return fmt::format("field '{}' is {} at component {}, but its component_count is {}", field->name, access,
                        component, field->component_count);
@@ -150,11 +198,14 @@ OutputAccessObserver::~OutputAccessObserver() { output_access_callback = nullptr
 
 bool OutputAccessObserver::is_active() { return output_access_callback != nullptr; }
 
+std::ptrdiff_t count_margin_values(std::ptrdiff_t row_stride, std::ptrdiff_t plane_stride) {
+  return (detail::kMaxConstantOffset + 1) * (1 + row_stride + plane_stride) + kCacheLineValueCount;
+}
+
 InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<double[]>& storage) {
   const double* first = view.get_address(box.lower);
   const double* end = view.get_address({box.upper[0], box.upper[1] - 1, box.upper[2] - 1}, view.component_count - 1);
-  const std::ptrdiff_t margin =
-      (detail::kMaxConstantOffset + 1) * (1 + view.strides[1] + view.strides[2]) + kCacheLineValueCount;
+  const std::ptrdiff_t margin = count_margin_values(view.strides[1], view.strides[2]);
   storage = std::make_unique_for_overwrite<double[]>(end - first + 2 * margin);
   double* copy = align_down(storage.get() + margin) + get_cache_line_offset(first);
   std::copy(first, end, copy);
@@ -194,7 +245,8 @@ void SpeculationControl::run_kernel(const std::function<void(bool is_speculative
 void detail::throw_index_error(const AccessRule* rule, int i, int j, int k, int component) {
   if (rule == nullptr) {
     throw Error(
-        fmt::format("index ({}, {}, {}) is outside its view, or component {} exceeds the component_count of its view",
+        fmt::format("index ({}, {}, {}) is outside its view, or component {} exceeds the component_count of its view; "
+                    "a view from tabulate_cells covers the region's cells and the margins that it was given",
                     i, j, k, component));
   }
   throw Error(rule->describe_violation({i, j, k}, component));

@@ -18,13 +18,17 @@ struct AccessRule {
   /// Names the field, the index and the remedy.
   [[nodiscard]] std::string describe_violation(const Index& index, int component) const;
 
-  const FieldSpec* field = nullptr;
+  const FieldSpec* field = nullptr;  ///< Null for the fluxes along axis 2 in 2D.
   /// An interior task's cells. For any other task, the cells of all interior tasks, which are the only ones it lacks.
   Box interior_box;
   bool is_output = false;
   bool has_ghosts = false;  ///< The kernel declared the field with reads.
   bool is_interior_task = false;
+  bool is_single_component = false;  ///< The view is from read_component.
 };
+
+/// The limits of an array that covers `box`, which consists of the cells of a region and `margins`.
+[[nodiscard]] detail::IndexLimits get_table_limits(const Box& box, const Margins& margins);
 
 /// While it exists, the output views that this thread creates report each valid access outside a speculative loop.
 class OutputAccessObserver {
@@ -42,6 +46,9 @@ class OutputAccessObserver {
  private:
   Callback callback_;
 };
+
+/// The number of values before and after an array with these strides that a speculative loop may read.
+[[nodiscard]] std::ptrdiff_t count_margin_values(std::ptrdiff_t row_stride, std::ptrdiff_t plane_stride);
 
 /// Copies `box` of `view` to `storage`, with the same strides and alignment, and with margins that contain every read
 /// of a speculative loop.

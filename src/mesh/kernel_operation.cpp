@@ -83,7 +83,14 @@ KernelBuilder SimulationBase::add_kernel(std::string name, KernelFunction kernel
 
 KernelBuilder& KernelBuilder::reads(Field field) {
   add_handle(operation_->accesses.halo_fields, field);
+  operation_->accesses.ghost_selections.erase(field.index);
   return reads_local(field);
+}
+
+KernelBuilder& KernelBuilder::reads(Field field, GhostSelection ghosts) {
+  reads(field);
+  operation_->accesses.ghost_selections.emplace(field.index, std::move(ghosts));
+  return *this;
 }
 
 KernelBuilder& KernelBuilder::reads_local(Field field) {
@@ -133,7 +140,7 @@ HaloExchange KernelOperation::get_exchange(const PatchStage& stage) {
   // A coarser neighbor has no substep that starts with an odd one of this patch.
   return HaloExchange(stage, kernel.get_exchanged_fields(),
                       MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
-                      cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser))
+                      cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser), kernel.field_specs)
       .reuse_halos(kernel.accesses.halo_fields);
 }
 

@@ -3,9 +3,11 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "mesh/transfer.h"
 #include "nudge/mesh.h"
 
 namespace nudge::mesh {
@@ -28,7 +30,8 @@ struct Scope {
 /// What an operation declares. Halo prefetching and the plans of reductions follow from these.
 struct Accesses {
   std::vector<Field> read_fields;
-  std::vector<Field> halo_fields;  ///< The read_fields that come with ghost cells.
+  std::vector<Field> halo_fields;                            ///< The read_fields that come with ghost cells.
+  std::map<std::uint32_t, GhostSelection> ghost_selections;  ///< By field index.
   std::vector<Field> written_fields;
   std::vector<Reduction> awaited_reductions;
   std::vector<Reduction> contributed_reductions;
@@ -73,6 +76,7 @@ class Operation {
   int prefetch_target = kNoOperation;
   std::size_t reused_halo_count = 0;  ///< Of the last halo_fields. See halo_reuse.h.
   std::vector<Field> saved_halo_fields;
+  std::vector<FieldSpec> field_specs;     ///< Replaces the program's in its halo exchange, unless it is empty.
   std::vector<Field> dead_fields;         ///< The temporary fields whose values no later operation uses.
   bool can_start_agreement = false;       ///< See find_overlapped_agreement.
   bool is_skipped_in_prediction = false;  ///< See Cursor::is_predicting.

@@ -6,6 +6,7 @@
 
 #include "mesh/control_flow.h"
 #include "mesh/field_liveness.h"
+#include "mesh/ghost_selection.h"
 #include "mesh/halo_prefetch.h"
 #include "mesh/halo_reuse.h"
 #include "mesh/plotfile_names.h"
@@ -46,6 +47,7 @@ void compile_operations(Program& program) {
   reserve_retry_rounds_block(program);
   compile_temporary_backups(program);
   compile_halo_reuse(program);
+  compile_ghost_selections(program);
   compile_prefetches(program);
   compile_field_liveness(program);
 }

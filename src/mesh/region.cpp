@@ -6,6 +6,7 @@
 
 #include "mesh/index_check.h"
 #include "mesh/output_check.h"
+#include "mesh/padded_array.h"
 
 namespace nudge::mesh {
 namespace {
@@ -106,18 +107,55 @@ double* PatchRegion::write_array(Field field) {
   return write(field).origin;
 }
 
+Region::CellTable PatchRegion::allocate_table(const Margins& margins, int component_count) const {
+  if (geometry_.dimension_count == 2 && margins.lower[2] + margins.upper[2] > 0) {
+    throw Error("tabulate_cells got a margin along axis 2, which must be 0 in 2D");
+  }
+  Box cells;
+  if (!shape_.boxes.empty()) {
+    cells = get_bounding_box(shape_.boxes);
+    for (int axis = 0; axis < 3; ++axis) {
+      cells.lower[axis] -= margins.lower[axis];
+      cells.upper[axis] += margins.upper[axis];
+    }
+  }
+  thread_local std::vector<std::vector<double>> buffers;
+  if (table_count_ == buffers.size()) buffers.emplace_back();
+  std::vector<double>& buffer = buffers[table_count_++];
+  const std::ptrdiff_t margin =
+      count_margin_values(cells.get_extent(0), cells.get_extent(0) * std::ptrdiff_t{cells.get_extent(1)});
+  buffer.resize(std::max(buffer.size(), cells.count_indices() * component_count + 2 * margin));
+  OutputView view = make_view(align_down(buffer.data() + margin), cells, component_count);
+  view.limits = get_table_limits(cells, margins);
+  return {cells, view, make_input_view(view)};
+}
+
 template <typename Value>
-ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field) const {
+ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field, std::optional<int> component) const {
+  const Operation& operation = get_operation();
+  const bool has_selections = std::is_const_v<Value> && !operation.field_specs.empty();
+  const FieldSpec& spec = (has_selections ? operation.field_specs : get_stage().program.fields)[field.index];
+  const bool is_selected = !spec.read_ghosts || (component ? spec.read_ghosts->has_component(*component)
+                                                           : spec.read_ghosts->omitted_components == 0);
   // A thread has one region at a time, so a rule is unchanged for as long as its views are valid.
-  thread_local constinit std::array<AccessRule, kMaxFieldCount> rules;
-  AccessRule& rule = rules[field.index];
-  rule = {.field = &get_stage().program.fields[field.index],
+  thread_local constinit std::array<std::array<AccessRule, 3>, kMaxFieldCount> rules;
+  AccessRule& rule = rules[field.index][component ? 1 + int{is_selected} : 0];
+  rule = {.field = &spec,
           .interior_box = shape_.interior_box,
           .is_output = !std::is_const_v<Value>,
-          .has_ghosts = contains_handle(get_operation().accesses.halo_fields, field),
-          .is_interior_task = shape_.task_index > 0};
+          .has_ghosts = is_selected && contains_handle(operation.accesses.halo_fields, field),
+          .is_interior_task = shape_.task_index > 0,
+          .is_single_component = component.has_value()};
   view.limits = rule.get_limits();
   return view;
+}
+
+InputView PatchRegion::read_component(Field field, int component) const {
+  InputView view = read(field);
+  check_range(get_field_spec(field).name, "the component in read_component", component, 0, view.component_count - 1);
+  view.origin += component * view.component_stride;
+  view.component_count = 1;
+  return attach_checks(view, field, component);
 }
 
 const FieldSpec& PatchRegion::check_field(const std::vector<Field>& declared, const char* declaration,

@@ -38,6 +38,7 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
   [[nodiscard]] int get_task_index() const final { return shape_.task_index; }
   [[nodiscard]] double get_step_fraction() const final;
   [[nodiscard]] double get_substep_start() const final;
+  [[nodiscard]] InputView read_component(Field field, int component) const final;
   [[nodiscard]] const double* read_array(Field field) const final;
   [[nodiscard]] double* write_array(Field field) final;
   /// `field` must have passed read or write.
@@ -46,19 +47,24 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
   [[nodiscard]] bool has_copied_array() const { return has_copied_array_; }
 
   /// Makes the loops visit only `box`, which is a part of the region, with all its faces. It must stay valid.
-  void select_flux_box(const Box& box, int axis) {
+  /// See set_flux_axis. Invalidates the results of tabulate_cells.
+  void select_flux_box(const Box& box, int axis, int known_face_axis) {
     shape_.boxes = {&box, 1};
-    set_flux_axis(axis);
+    set_flux_axis(axis, known_face_axis);
+    table_count_ = 0;
   }
   using Region::has_run_loop;
+  using Region::kAllAxes;
   using Region::set_speculative;
 
  protected:
   ~PatchRegion() = default;
 
-  /// Returns `view` of `field` with its indices checked against this region's access rule.
+  /// Returns `view` of `field` with its indices checked against this region's access rule. With a `component`,
+  /// the view has only that.
   template <typename Value>
-  [[nodiscard]] ArrayView<Value> attach_checks(ArrayView<Value> view, Field field) const;
+  [[nodiscard]] ArrayView<Value> attach_checks(ArrayView<Value> view, Field field,
+                                               std::optional<int> component = {}) const;
 
   /// Throws Error unless `declared` holds `field`.
   [[nodiscard]] const FieldSpec& check_field(const std::vector<Field>& declared, const char* declaration,
@@ -66,7 +72,9 @@ class PatchRegion : public StageGlobals<Region, TaskContext> {
 
  private:
   void check_whole_patch() const;
+  [[nodiscard]] CellTable allocate_table(const Margins& margins, int component_count) const final;
 
+  mutable std::size_t table_count_ = 0;
   mutable bool has_copied_array_ = false;
   PatchGeometry geometry_;
   RegionShape shape_;

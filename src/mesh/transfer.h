@@ -11,6 +11,15 @@
 
 namespace nudge::mesh {
 
+/// A GhostSelection with its defaults filled in.
+struct GhostSubset {
+  [[nodiscard]] bool has_component(int component) const { return (omitted_components >> (component & 63) & 1U) == 0; }
+  friend bool operator==(const GhostSubset&, const GhostSubset&) = default;
+
+  Index widths{};
+  std::uint64_t omitted_components = 0;  ///< By bit.
+};
+
 /// A field and the shape of its array on one patch.
 struct FieldSpec : FieldOptions {
   std::string name;
@@ -33,6 +42,9 @@ struct FieldSpec : FieldOptions {
   bool fills_walls = true;  ///< Otherwise receive_halos leaves out the ghost cells beyond walls.
   /// True if a fine patch can lack the neighbor of a coarse cell beyond the face that the two patches share.
   bool extrapolates_along_normal = false;
+  // Only in Operation::field_specs. See ghost_selection.h.
+  std::optional<GhostSubset> read_ghosts;
+  std::optional<GhostSubset> sent_ghosts;  ///< Includes the read_ghosts.
 
   /// True if a coarse value has two fine ones along `axis`.
   [[nodiscard]] bool is_divided(int axis) const { return level_shifts[axis] != 0 && face_axis != axis; }
@@ -159,6 +171,12 @@ struct StridedPointer {
         row_stride(view.strides[1]),
         plane_stride(view.strides[2]),
         component_stride(view.component_stride) {}
+  /// The start of a dense array over `box`.
+  [[gnu::always_inline]] StridedPointer(Value* values, const Box& box)
+      : first(values),
+        row_stride(box.get_extent(0)),
+        plane_stride(row_stride * box.get_extent(1)),
+        component_stride(plane_stride * box.get_extent(2)) {}
 
   [[nodiscard, gnu::always_inline]] Value* get_row(int j, int k, int component) const {
     return first + j * row_stride + k * plane_stride + component * component_stride;
