@@ -68,19 +68,27 @@ struct Face {
 /// The values of a function at a patch's cell centers. A loop that called the function itself would not vectorize.
 class CellSamples {
  public:
-  CellSamples(const PatchGeometry& geometry, const PlasmaFunction& function) : shape_(geometry.patch_shape) {
-    const Box cells{{}, shape_};
-    values_.reserve(cells.count_indices());
-    cells.for_each_index([&](const Index& cell) { values_.push_back(function(geometry.get_cell_center(cell))); });
+  /// Evaluates only the first plane along z if the function `is_axisymmetric`.
+  CellSamples(const PatchGeometry& geometry, const PlasmaFunction& function, bool is_axisymmetric) {
+    Box cells{{}, geometry.patch_shape};
+    if (is_axisymmetric) cells.upper[2] = 1;
+    row_stride_ = cells.upper[0];
+    plane_stride_ = is_axisymmetric ? 0 : row_stride_ * cells.upper[1];
+    for (std::vector<double>& values : values_) values.reserve(cells.count_indices());
+    cells.for_each_index([&](const Index& cell) {
+      const Plasma plasma = function(geometry.get_cell_center(cell));
+      for (int component = 0; component < kComponentCount; ++component) values_[component].push_back(plasma[component]);
+    });
   }
 
   [[nodiscard]] double get_value(const Index& cell, int component) const {
-    return values_[cell[0] + std::ptrdiff_t{shape_[0]} * (cell[1] + shape_[1] * cell[2])][component];
+    return values_[component][cell[0] + row_stride_ * cell[1] + plane_stride_ * cell[2]];
   }
 
  private:
-  Index shape_;
-  std::vector<Plasma> values_;
+  std::ptrdiff_t row_stride_ = 0;
+  std::ptrdiff_t plane_stride_ = 0;
+  std::array<std::vector<double>, kComponentCount> values_;
 };
 
 /// The fields and the kernels.
@@ -96,9 +104,9 @@ struct Model {
                         .component_count = kComponentCount,
                         .limits_components_separately = true,
                         .wall = reflect_plasma,
-                        .volume_weight = [get_length = settings.grid.line_length](const Point& center, const Point&) {
-                          return get_length(center);
-                        }};
+                        .volume_weight = [get_length = settings.grid.line_length](
+                                             const Point& center, const Point&) { return get_length(center); },
+                        .volume_weight_axes = {true, true, false}};
     state = simulation.add_field("state", plasma);
     potential = simulation.add_field(
         "potential", {.halo_width = 1, .prolongation = Prolongation::kQuadratic, .wall = reflect_odd_in_x});
@@ -226,18 +234,20 @@ struct Model {
 
   void compute_parallel_flux(Field input, Region& region, const OutputView& flux) const {
     const InputView u = region.read(input), phi = region.read(potential);
+    const double electron_mass = settings.electron_mass;
     region.for_each_face(kParallelAxis, [&](const Index& index) {
       const Face face(index, kParallelAxis);
       const double v = face.get_mean(u, kVelocity), current = face.get_mean(u, kCurrent),
                    pressure = face.get_mean_pressure(u);
-      const Plasma centered{face.get_mean(u, kDensity) * v - current, -current, 0.5 * v * v + pressure,
-                            face.get_mean(u, kTemperature) * v,
-                            (face.get_mean(phi) - pressure) / settings.electron_mass};
-
       const double speed = std::abs(v) + get_sound_speed(face.get_mean(u, kTemperature));
-      for (int component = 0; component < kComponentCount; ++component) {
-        flux(index, component) = centered[component] + speed * face.get_dissipation(u, component);
-      }
+      const auto set_flux = [&](int component, double centered_flux) {
+        flux(index, component) = centered_flux + speed * face.get_dissipation(u, component);
+      };
+      set_flux(kDensity, face.get_mean(u, kDensity) * v - current);
+      set_flux(kVorticity, -current);
+      set_flux(kVelocity, 0.5 * v * v + pressure);
+      set_flux(kTemperature, face.get_mean(u, kTemperature) * v);
+      set_flux(kCurrent, (face.get_mean(phi) - pressure) / electron_mass);
     });
   }
 
@@ -249,14 +259,16 @@ struct Model {
     const PatchGeometry geometry = region.get_geometry();
     const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
     const double stage_length = kStageWeights[stage] * step_length, collision_rate = settings.collision_rate;
-    const CellSamples sources(geometry, settings.source);
-    for (int component = 0; component < kComponentCount; ++component) {
+    const CellSamples sources(geometry, settings.source, settings.is_source_axisymmetric);
+    for (const int component : {kDensity, kVorticity, kVelocity, kTemperature}) {
       region.for_each_cell([&](const Index& cell) {
-        double rate = sources.get_value(cell, component);
-        if (component == kCurrent) rate -= collision_rate * u(cell, kCurrent);
-        output(cell, component) = advanced(cell, component) + stage_length * rate;
+        output(cell, component) = advanced(cell, component) + stage_length * sources.get_value(cell, component);
       });
     }
+    region.for_each_cell([&](const Index& cell) {
+      const double rate = sources.get_value(cell, kCurrent) - collision_rate * u(cell, kCurrent);
+      output(cell, kCurrent) = advanced(cell, kCurrent) + stage_length * rate;
+    });
     const double particle_rate = region.reduce_cells(nudge::Sum{}, [&](const Index& cell) {
       const Point center = geometry.get_cell_center(cell);
       const double inflow = g(cell, kLength) * sources.get_value(cell, kDensity);
@@ -327,6 +339,12 @@ struct Model {
   Reduction particles, particles_added, dt;
 };
 
+/// Unlike with std::bind_front, the compiler sees which member function the kernel calls, and can copy it for AVX2.
+template <auto Member, typename... Arguments>
+KernelFunction bind_kernel(const std::shared_ptr<const Model>& model, Arguments... arguments) {
+  return vectorize_kernel([=](Region& region) { ((*model).*Member)(arguments..., region); });
+}
+
 void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& model, int stage) {
   const Field input = model->stage_inputs[stage], output = model->stage_inputs[(stage + 1) % 3];
   const Field potential = model->potential, metric = model->metric;
@@ -341,7 +359,7 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   simulation.add_elliptic_solve("potential", {.solution = potential, .source = {potential, 0, -1.0}, .axes = {0, 2}});
   add_shift(potential, 1);
   if (stage == 0) {
-    simulation.add_kernel("timestep", std::bind_front(&Model::limit_timestep, model))
+    simulation.add_kernel("timestep", bind_kernel<&Model::limit_timestep>(model))
         .reads_local(input)
         .reads(potential)
         .reads(metric)
@@ -355,7 +373,7 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   simulation.add_flux_update("transport", model->state, model->dt, compute_flux, {input, output, kStageWeights[stage]})
       .reads(potential)
       .reads(metric);
-  KernelBuilder sources = simulation.add_kernel("sources", std::bind_front(&Model::add_sources, model, stage, output));
+  KernelBuilder sources = simulation.add_kernel("sources", bind_kernel<&Model::add_sources>(model, stage, output));
   for (const Field field : {input, output, potential, metric}) sources.reads_local(field);
   sources.writes(output).awaits(model->dt).contributes(model->particles_added);
 }
@@ -370,11 +388,11 @@ SimulationBase create_simulation(const Settings& settings) {
   simulation.set_regrid_hook(std::bind_front(&Model::write_metric, model));
   simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {state});
   for (int stage = 0; stage < 3; ++stage) add_stage(simulation, model, stage);
-  simulation.add_kernel("copy_temperature", std::bind_front(&Model::copy_temperature, model))
+  simulation.add_kernel("copy_temperature", bind_kernel<&Model::copy_temperature>(model))
       .reads_local(state)
       .writes(model->temperature);
-  simulation.add_kernel("prepare_conduction", std::bind_front(&Model::prepare_conduction, model))
-      .reads(model->temperature)
+  simulation.add_kernel("prepare_conduction", bind_kernel<&Model::prepare_conduction>(model))
+      .reads(model->temperature, {.widths = Index{0, 1, 0}})
       .reads(metric)
       .writes(heat)
       .writes(model->conductance)
@@ -385,7 +403,7 @@ SimulationBase create_simulation(const Settings& settings) {
   simulation.add_elliptic_solve(
       "conduction",
       {.solution = heat, .source = heat, .a = {metric, kLength}, .b = {model->conductance}, .axes = {kParallelAxis}});
-  KernelBuilder finish = simulation.add_kernel("finish_step", std::bind_front(&Model::finish_step, model));
+  KernelBuilder finish = simulation.add_kernel("finish_step", bind_kernel<&Model::finish_step>(model));
   finish.reads_local(state).reads_local(heat).reads_local(metric).writes(state).contributes(model->particles);
   const Scalar time = simulation.add_scalar("time");
   const auto advance_time = [time, dt = model->dt](Control& control) {

@@ -49,6 +49,7 @@ struct Settings {
   double max_dt = 0.2;
   PlasmaFunction initial_state;
   PlasmaFunction source;
+  bool is_source_axisymmetric = false;  ///< It does not depend on z, and is then evaluated in one plane of a patch.
 };
 
 /// Reads a file in the format of create_grid.py. Throws nudge::Error if it is invalid.

@@ -9,7 +9,7 @@
 namespace edge {
 namespace {
 
-/// Several times faster than std::lerp, which matters because the volume_weight is evaluated in every flux update.
+/// Several times faster than std::lerp.
 double interpolate_linearly(double lower, double upper, double fraction) { return lower + fraction * (upper - lower); }
 
 class GridFile {

@@ -25,6 +25,7 @@ void set_profiles(edge::Settings& settings, double perturbation, double source_r
     modes *= perturbation * pedestal * (1 - pedestal) * std::sin(get_core_phase(point));
     return edge::Plasma{0.2 + pedestal + modes, 0, 0, 0.4 + 0.6 * pedestal, 0};
   };
+  settings.is_source_axisymmetric = true;
   settings.source = [=](const Point& point) {
     const double rate = is_in_leg(point) ? 0 : source_rate * std::max(0.0, 1 - 3 * point[0] / separatrix);
     return edge::Plasma{rate, 0, 0, 0.6 * rate, 0};
