@@ -135,7 +135,7 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
   std::vector<std::uint64_t>& state = stage.descriptor.operation_state;
   PatchEditor& patch = outcome.get_patch();
   if (state.empty()) {
-    state = discovery_->get_neighbors(stage, patch);
+    state = discovery_->get_neighbors(stage, patch, merges_records());
     state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{}));
     return index;
   }

@@ -58,6 +58,9 @@ class CollectiveOperation : public Operation {
     return std::nullopt;
   }
 
+  /// See TreeDiscovery::get_neighbors.
+  [[nodiscard]] virtual bool merges_records() const { return false; }
+
   /// Checks `operand` and records the access. Its field may lie on the faces normal to `face_axis`.
   void add_operand(const Program& program, std::string_view role, const Operand& operand,
                    std::optional<int> face_axis = std::nullopt);

@@ -119,6 +119,13 @@ void ConductingLines::substitute_ends(std::span<double> values) const {
 
 void ConductingLines::pack_ends(const PatchStage& stage, const Box& slice, std::span<const double> values,
                                 ArrayPacker& record) const {
+  pack_face_links(stage, 1U << layout_.axis, record);
+  record.append_value(stage.get_location().level);
+  record.append_value(std::array{stage.id, stage.id});
+  pack_end_rows(slice, values, record);
+}
+
+void ConductingLines::pack_end_rows(const Box& slice, std::span<const double> values, ArrayPacker& record) const {
   const Box box = get_layer(slice, layout_.axis, 0);
   const ScratchArray dense({box.get_extent(0), box.get_extent(1), box.get_extent(2)});
   const auto pack_row = [&](const double* row) {
@@ -127,8 +134,6 @@ void ConductingLines::pack_ends(const PatchStage& stage, const Box& slice, std::
     const bool is_uniform = std::ranges::adjacent_find(lines, std::not_equal_to{}) == lines.end();
     record.append_array(is_uniform ? lines.first(1) : lines);
   };
-  pack_face_links(stage, 1U << layout_.axis, record);
-  record.append_value(stage.get_location().level);
   pack_row(first_couplings_ + last_row_);
   for (const bool is_upper : {false, true}) {
     pack_row(row_sums_ + (is_upper ? last_row_ : 0));
@@ -146,7 +151,10 @@ void ConductingLines::unpack_ends(const Box& slice, std::span<const double> repl
 }
 
 ConductingEnds::ConductingEnds(ArrayUnpacker& record)
-    : links(record.read_array<Link>()), level(record.read_value<int>()), inner_conductances(record.read_array()) {
+    : links(record.read_array<Link>()),
+      level(record.read_value<int>()),
+      end_patches(record.read_value<std::array<PatchId, 2>>()),
+      inner_conductances(record.read_array()) {
   for (const int side : {0, 1}) {
     row_sums[side] = record.read_array();
     outer_conductances[side] = record.read_array();
@@ -166,31 +174,33 @@ void ConductingEnds::convert_to_line_ends(std::span<LineEnd> ends) const {
   }
 }
 
-LineChain::LineChain(std::string_view name, std::span<const ConductingEnds> patches, std::size_t line_count)
-    : storage_(ConductingLines::count_values(get_chain_layout(patches.size(), line_count)) +
-               2 * patches.size() * line_count),
-      lines_(storage_, get_chain_layout(patches.size(), line_count)),
-      values_(std::span(storage_).last(2 * patches.size() * line_count)) {
-  expand_values(patches.front().outer_conductances[0], line_count, lines_.conductances_);
-  expand_values(patches.back().outer_conductances[1], line_count, lines_.conductances_ + values_.size());
-  for (std::size_t index = 0; index < patches.size(); ++index) {
-    const ConductingEnds& ends = patches[index];
+LineChain::LineChain(std::string_view name, std::span<const ConductingEnds> patches, std::span<const std::size_t> run,
+                     std::size_t line_count)
+    : storage_({static_cast<int>(ConductingLines::count_values(get_chain_layout(run.size(), line_count))), 1, 1}),
+      values_(get_chain_layout(run.size(), line_count).extents),
+      lines_(storage_.get_values(), get_chain_layout(run.size(), line_count)) {
+  const std::span<double> values = values_.get_values();
+  expand_values(patches[run.front()].outer_conductances[0], line_count, lines_.conductances_);
+  expand_values(patches[run.back()].outer_conductances[1], line_count, lines_.conductances_ + values.size());
+  for (std::size_t index = 0; index < run.size(); ++index) {
+    const ConductingEnds& ends = patches[run[index]];
     const std::size_t row = 2 * index * line_count;
     if (index > 0) {
-      join_sides(patches[index - 1].outer_conductances[1], ends.outer_conductances[0], line_count,
+      join_sides(patches[run[index - 1]].outer_conductances[1], ends.outer_conductances[0], line_count,
                  lines_.conductances_ + row);
     }
     expand_values(ends.inner_conductances, line_count, lines_.conductances_ + row + line_count);
     for (const std::size_t side : {0, 1}) {
       expand_values(ends.row_sums[side], line_count, lines_.row_sums_ + row + side * line_count);
-      expand_values(ends.sources[side], line_count, &values_[row + side * line_count]);
+      expand_values(ends.sources[side], line_count, &values[row + side * line_count]);
     }
   }
   lines_.eliminate_inner_cells(name);
-  lines_.reduce_sources(values_);
+  lines_.reduce_sources(values);
 }
 
-std::span<const double> LineChain::solve_ends(std::string_view name) {
+void LineChain::solve_ends(std::string_view name) {
+  const std::span<double> values = values_.get_values();
   for (std::ptrdiff_t first = 0; first < lines_.line_count_; ++first) {
     const std::ptrdiff_t last = lines_.last_row_ + first;
     const double coupling =
@@ -200,43 +210,56 @@ std::span<const double> LineChain::solve_ends(std::string_view name) {
     const double share = coupling * last_inverse;
     const double first_inverse = 1 / (lines_.row_sums_[first] + share * lines_.row_sums_[last]);
     if (!(last_inverse <= kMaxInversePivot && first_inverse <= kMaxInversePivot)) throw_pivot_error(name, 0, coupling);
-    values_[first] = first_inverse * (values_[first] + share * values_[last]);
-    values_[last] = last_inverse * values_[last] + share * values_[first];
+    values[first] = first_inverse * (values[first] + share * values[last]);
+    values[last] = last_inverse * values[last] + share * values[first];
   }
-  lines_.substitute_ends(values_);
-  return values_;
+}
+
+void LineChain::write_replies(std::span<const std::size_t> run, std::span<double> replies) {
+  std::span<double> values = values_.get_values();
+  lines_.substitute_ends(values);
+  const std::size_t reply_size = values.size() / run.size();
+  for (const std::size_t index : run) std::ranges::copy(take_prefix(values, reply_size), &replies[reply_size * index]);
+}
+
+std::vector<std::vector<std::size_t>> list_runs(std::span<const std::size_t> successors) {
+  std::vector<bool> has_predecessor(successors.size()), is_listed(successors.size());
+  for (const std::size_t successor : successors) {
+    if (successor != kNoSuccessor) has_predecessor[successor] = true;
+  }
+  std::vector<std::vector<std::size_t>> runs;
+  for (const bool is_ring : {false, true}) {
+    for (std::size_t first = 0; first < successors.size(); ++first) {
+      if (is_listed[first] || has_predecessor[first] != is_ring) continue;
+      std::vector<std::size_t>& run = runs.emplace_back();
+      for (std::size_t index = first; index != kNoSuccessor && !is_listed[index]; index = successors[index]) {
+        is_listed[index] = true;
+        run.push_back(index);
+      }
+    }
+  }
+  return runs;
 }
 
 std::vector<double> solve_line_chains(std::string_view name, std::size_t line_count,
                                       std::span<const GatheredLink> links, std::span<GatheredRecord> records) {
-  constexpr std::size_t kNoRecord = -1;
-  std::vector<std::size_t> successors(records.size(), kNoRecord);
-  std::vector<bool> has_predecessor(records.size()), is_solved(records.size());
+  std::vector<std::size_t> successors(records.size(), kNoSuccessor);
   for (const GatheredLink& entry : links) {
     if (entry.link.direction[entry.link.get_face_axis()] < 0) continue;
     successors[entry.record_index] = links[entry.reverse_index].record_index;
-    has_predecessor[successors[entry.record_index]] = true;
+  }
+  std::vector<ConductingEnds> patches;
+  patches.reserve(records.size());
+  for (GatheredRecord& record : records) {
+    ArrayUnpacker arrays(record.bytes);
+    patches.emplace_back(arrays);
+    record.bytes = arrays.get_unread_bytes();
   }
   std::vector<double> replies(2 * line_count * records.size());
-  const auto solve_chain = [&](std::size_t first) {
-    std::vector<ConductingEnds> patches;
-    for (std::size_t index = first; index != kNoRecord && !is_solved[index]; index = successors[index]) {
-      is_solved[index] = true;
-      ArrayUnpacker arrays(records[index].bytes);
-      patches.emplace_back(arrays);
-      records[index].bytes = arrays.get_unread_bytes();
-    }
-    LineChain chain(name, patches, line_count);
-    std::span<const double> ends = chain.solve_ends(name);
-    for (std::size_t index = first; !ends.empty(); index = successors[index]) {
-      std::ranges::copy(take_prefix(ends, 2 * line_count), &replies[2 * line_count * index]);
-    }
-  };
-  // The lines that end at walls, and then the closed ones.
-  for (const bool is_closed : {false, true}) {
-    for (std::size_t index = 0; index < records.size(); ++index) {
-      if (!is_solved[index] && has_predecessor[index] == is_closed) solve_chain(index);
-    }
+  for (const std::vector<std::size_t>& run : list_runs(successors)) {
+    LineChain chain(name, patches, run, line_count);
+    chain.solve_ends(name);
+    chain.write_replies(run, replies);
   }
   return replies;
 }

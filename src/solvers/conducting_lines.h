@@ -56,6 +56,8 @@ class ConductingLines {
  private:
   friend class LineChain;
 
+  void pack_end_rows(const Box& slice, std::span<const double> values, ArrayPacker& record) const;
+
   LineLayout layout_;
   std::ptrdiff_t line_count_;
   std::ptrdiff_t last_row_;  ///< Its offset.
@@ -77,6 +79,7 @@ struct ConductingEnds {
 
   std::span<const Link> links;
   int level = 0;
+  std::array<PatchId, 2> end_patches;  ///< They differ in a record of MergedLines.
   std::span<const double> inner_conductances;
   std::array<std::span<const double>, 2> row_sums;
   std::array<std::span<const double>, 2> outer_conductances;  ///< To the patch's side, or 0 at a wall.
@@ -86,17 +89,31 @@ struct ConductingEnds {
 /// The ends of the lines of consecutive patches, as lines with two cells per patch.
 class LineChain {
  public:
-  /// Throws Error that names the operation `name` if a pivot is 0.
-  LineChain(std::string_view name, std::span<const ConductingEnds> patches, std::size_t line_count);
+  /// Joins the elements of `patches` that `run` lists. Throws Error that names the operation `name` if a pivot is 0.
+  LineChain(std::string_view name, std::span<const ConductingEnds> patches, std::span<const std::size_t> run,
+            std::size_t line_count);
 
-  /// For a chain whose ends are at walls, or adjoin each other. Returns the replies to all its patches.
-  [[nodiscard]] std::span<const double> solve_ends(std::string_view name);
+  /// For a chain whose ends are at walls, or adjoin each other.
+  void solve_ends(std::string_view name);
+  /// For any other chain: appends the arrays of its ConductingEnds, and takes the reply to them.
+  void pack_ends(ArrayPacker& record) const {
+    lines_.pack_end_rows({{}, lines_.layout_.extents}, values_.get_values(), record);
+  }
+  void set_ends(std::span<const double> reply) {
+    lines_.unpack_ends({{}, lines_.layout_.extents}, reply, values_.get_values());
+  }
+  /// After solve_ends or set_ends. `replies` has those to all `patches`.
+  void write_replies(std::span<const std::size_t> run, std::span<double> replies);
 
  private:
-  std::vector<double> storage_;
+  ScratchArray storage_;
+  ScratchArray values_;
   ConductingLines lines_;
-  std::span<double> values_;
 };
+
+inline constexpr std::size_t kNoSuccessor = -1;
+/// Lists the longest sequences of indices in which each is the successor of the previous. A ring is cut anywhere.
+[[nodiscard]] std::vector<std::vector<std::size_t>> list_runs(std::span<const std::size_t> successors);
 
 /// As solve_line_system, for ConductingEnds whose lines do not branch. `links` is the result of match_links.
 [[nodiscard]] std::vector<double> solve_line_chains(std::string_view name, std::size_t line_count,

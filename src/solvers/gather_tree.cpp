@@ -6,8 +6,7 @@
 namespace nudge::mesh {
 namespace {
 
-/// Up to this many messages cost the root less time than a further hop between machines.
-constexpr std::size_t kMaxDirectMemberCount = 256;
+constexpr std::size_t kMaxGroupSize = 32;
 
 /// Precedes the bytes of a record or reply.
 struct RecordHeader {
@@ -50,6 +49,30 @@ void send_parts(TaskContext& task, PatchId destination, MessageTag tag, std::spa
 
 }  // namespace
 
+std::vector<std::size_t> list_tree_ranks(std::size_t rank, std::size_t count, std::size_t max_direct_count) {
+  int tier_count = 1;
+  for (std::size_t size = kMaxGroupSize; count > max_direct_count && size < count; size *= kMaxGroupSize) ++tier_count;
+  const auto count_ranks = [&](std::size_t group_size) {
+    std::size_t product = 1;
+    for (int tier = 0; tier < tier_count; ++tier) product *= group_size;
+    return product;
+  };
+  std::size_t group_size = tier_count == 1 ? count : kMaxGroupSize;
+  while (count_ranks(group_size) > count) --group_size;
+  std::vector<std::size_t> ranks{0};
+  for (std::size_t stride = 1; tier_count-- > 0; stride *= group_size) {
+    // The root also takes the remainder.
+    const std::size_t range = tier_count == 0 ? count : stride * group_size;
+    if (rank % range != 0) {
+      ranks.front() = rank - rank % range;
+      break;
+    }
+    for (std::size_t child = rank + stride; child < std::min(count, rank + range); child += stride)
+      ranks.push_back(child);
+  }
+  return ranks;
+}
+
 TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId first_root, PatchId patch,
                                   std::size_t max_tree_count) {
   const std::size_t count = members.size();
@@ -64,12 +87,7 @@ TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId firs
     for (std::size_t distance = 1; distance < count; ++distance) add_rank(rank + distance);
     return neighbors;
   }
-  const std::size_t group_size = count <= kMaxDirectMemberCount ? count : static_cast<std::size_t>(std::sqrt(count));
-  const bool leads_group = rank % group_size == 0;
-  add_rank(leads_group ? 0 : rank - rank % group_size);
-  for (std::size_t child = rank + 1; leads_group && child < std::min(count, rank + group_size); ++child)
-    add_rank(child);
-  for (std::size_t child = group_size; rank == 0 && child < count; child += group_size) add_rank(child);
+  for (const std::size_t other : list_tree_ranks(rank, count, kMaxDirectMemberCount)) add_rank(other);
   return neighbors;
 }
 
@@ -91,9 +109,32 @@ void GatherTree::send_message(TaskContext& task, ConstBytes summary, const Array
   send_parts(task, parent_, tag_, parts);
 }
 
+void GatherTree::send_records(TaskContext& task, std::span<const std::pair<PatchId, ArrayPacker>> records) const {
+  ArrayPacker message;
+  message.append_array(ConstBytes());
+  for (std::size_t child_count = records.size() - 1; const auto& [patch, record] : records) {
+    append_header(message, patch, std::exchange(child_count, 0), record.get_bytes().size() / sizeof(std::uint64_t));
+    message.append_bytes(record.get_bytes());
+  }
+  send_bytes(task, parent_, tag_, message.get_bytes());
+}
+
+std::vector<ArrayUnpacker> GatherTree::receive_replies(const TaskContext& task) const {
+  std::vector<ArrayUnpacker> replies;
+  for (ConstBytes bytes = skip_first_array(task.receive(parent_, tag_ + 1)); !bytes.empty();) {
+    replies.emplace_back(take_record(bytes).bytes);
+  }
+  return replies;
+}
+
+void GatherTree::declare_received_records(StageBuilder& builder) const {
+  builder.receives(patch_, tag_);
+  for (const std::uint64_t child : children_) builder.receives({child}, tag_);
+}
+
 void GatherTree::declare_answer(StageBuilder& builder) const {
-  builder.receives(patch_, tag_).sends(patch_, tag_ + 1);
-  for (const std::uint64_t child : children_) builder.receives({child}, tag_).sends({child}, tag_ + 1);
+  declare_received_records(builder.sends(patch_, tag_ + 1));
+  for (const std::uint64_t child : children_) builder.sends({child}, tag_ + 1);
 }
 
 std::vector<GatheredRecord> GatherTree::receive_records(const TaskContext& task) const {

@@ -13,14 +13,22 @@
 
 namespace nudge::mesh {
 
+/// Up to this many messages cost the root less time than a further hop between machines.
+inline constexpr std::size_t kMaxDirectMemberCount = 256;
+
 /// The number of trees, the id of a patch's parent in each, which for a tree's root is its own, and then those of its
 /// children. It has children in at most one tree.
 using TreeNeighbors = std::vector<std::uint64_t>;
 
-/// The neighbors of `patch` in trees over the sorted `members`: one of depth 1 or 2, or up to `max_tree_count` of depth
-/// 1, whose roots are evenly spaced.
+/// The neighbors of `patch` in trees over the sorted `members`: one of logarithmic depth, or up to `max_tree_count` of
+/// depth 1, whose roots are evenly spaced.
 [[nodiscard]] TreeNeighbors list_tree_neighbors(std::span<const PatchId> members, PatchId first_root, PatchId patch,
                                                 std::size_t max_tree_count);
+
+/// The parent, which for 0 is 0, and then the children of `rank` in a tree over the ranks below `count`. A subtree is a
+/// range of ranks. The tree has depth 1 up to `max_direct_count`, and otherwise about 32 children per tier.
+[[nodiscard]] std::vector<std::size_t> list_tree_ranks(std::size_t rank, std::size_t count,
+                                                       std::size_t max_direct_count);
 
 struct GatheredRecord {
   PatchId patch;
@@ -42,6 +50,22 @@ class GatherTree {
   }
 
   [[nodiscard]] bool is_root() const { return parent_ == patch_; }
+  [[nodiscard]] bool is_inner() const { return !is_root() && !children_.empty(); }
+
+  // An inner patch that does more than relay is the root of its subtree, and a leaf of the tree above.
+  [[nodiscard]] GatherTree get_subtree() const {
+    GatherTree tree = *this;
+    tree.parent_ = patch_;
+    return tree;
+  }
+  [[nodiscard]] GatherTree get_upper_tree() const {
+    GatherTree tree = *this;
+    tree.children_ = {};
+    return tree;
+  }
+  /// For a leaf, instead of send_record and receive_reply: the root sees several patches.
+  void send_records(TaskContext& task, std::span<const std::pair<PatchId, ArrayPacker>> records) const;
+  [[nodiscard]] std::vector<ArrayUnpacker> receive_replies(const TaskContext& task) const;
 
   /// For the task that calls send_record.
   void declare_record(StageBuilder& builder) const;
@@ -57,6 +81,8 @@ class GatherTree {
 
   /// For the root's task that calls receive_records and send_replies.
   void declare_answer(StageBuilder& builder) const;
+  /// For one that calls only receive_records.
+  void declare_received_records(StageBuilder& builder) const;
   /// Returns the records of all patches, in an order that depends only on the mesh.
   [[nodiscard]] std::vector<GatheredRecord> receive_records(const TaskContext& task) const;
   template <typename Summary>

@@ -101,7 +101,8 @@ void pack_face_links(const PatchStage& stage, AxisSet axes, ArrayPacker& record)
   record.append_array(links);
 }
 
-std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes) {
+std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes,
+                                      const std::map<PatchId, PatchId>& aliases) {
   std::vector<GatheredLink> links;
   std::vector<std::pair<PatchId, std::uint32_t>> first_links;
   for (std::uint32_t index = 0; index < records.size(); ++index) {
@@ -111,6 +112,9 @@ std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, A
     }
   }
   std::ranges::sort(first_links);
+  for (GatheredLink& entry : links) {
+    if (const auto alias = aliases.find(entry.link.id); alias != aliases.end()) entry.link.id = alias->second;
+  }
   for (GatheredLink& entry : links) {
     const PatchId patch = records[entry.record_index].patch;
     const auto first = std::ranges::lower_bound(first_links, std::pair(entry.link.id, std::uint32_t{0}));

@@ -5,6 +5,7 @@
 // conductance times the difference of the traces, so what leaves one patch enters the other.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "mesh/patch_stage.h"
@@ -84,6 +85,8 @@ struct GatheredLink {
 /// Appends the links along `axes`, for match_links.
 void pack_face_links(const PatchStage& stage, AxisSet axes, ArrayPacker& record);
 /// Lists the links along `axes` of all `records` in order. The first array of a record must be its patch's links.
-[[nodiscard]] std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes);
+/// A link to a key of `aliases` leads to the record of its value.
+[[nodiscard]] std::vector<GatheredLink> match_links(std::span<const GatheredRecord> records, AxisSet axes,
+                                                    const std::map<PatchId, PatchId>& aliases = {});
 
 }  // namespace nudge::mesh

@@ -1,6 +1,7 @@
 #include "solvers/line_solve.h"
 
 #include "solvers/line_batch.h"
+#include "solvers/line_merging.h"
 
 namespace nudge::mesh {
 
@@ -12,6 +13,8 @@ void LineSolve<Base, Coupling>::compile(Program& program) {
   equations_block_ = this->reserve_work_block(program);
   eliminate_task_ =
       program.add_task_type(this->name + ".eliminate", std::bind_front(&LineSolve::eliminate_cells, this));
+  merge_task_ = program.add_task_type(this->name + ".merge_ends", std::bind_front(&LineSolve::merge_ends, this));
+  split_task_ = program.add_task_type(this->name + ".split_ends", std::bind_front(&LineSolve::split_ends, this));
   solve_task_ = program.add_task_type(this->name + ".solve_ends", std::bind_front(&LineSolve::solve_ends, this));
   substitute_task_ =
       program.add_task_type(this->name + ".substitute", std::bind_front(&LineSolve::substitute_ends, this));
@@ -26,13 +29,32 @@ void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuil
     builder.writes(this->get_result_block());
     return;
   }
-  for (int index = 0; index < tree_count; ++index) this->get_tree(stage, index, index).declare_record(builder);
+  for (int index = 0; index < tree_count; ++index) get_own_tree(stage, index).declare_record(builder);
   for (int index = 0; index < tree_count; ++index) {
     const GatherTree tree = this->get_tree(stage, index, index);
     if (tree.is_root()) tree.declare_answer(builder.add_task(solve_task_, index));
   }
+  if (const GatherTree tree = this->get_tree(stage); merges_records() && tree.is_inner()) {
+    tree.get_subtree().declare_received_records(builder.add_task(merge_task_));
+    tree.get_upper_tree().declare_record(builder);
+    tree.get_subtree().declare_answer(builder.add_task(split_task_));
+    tree.get_upper_tree().declare_reply(builder);
+  }
   builder.add_task(substitute_task_).writes(equations_block_).writes(this->get_result_block());
-  for (int index = 0; index < tree_count; ++index) this->get_tree(stage, index, index).declare_reply(builder);
+  for (int index = 0; index < tree_count; ++index) get_own_tree(stage, index).declare_reply(builder);
+}
+
+template <typename Base, OuterCoupling Coupling>
+GatherTree LineSolve<Base, Coupling>::get_own_tree(const PatchStage& stage, int tree_index) const {
+  const GatherTree tree = this->get_tree(stage, tree_index, tree_index);
+  return merges_records() && tree.is_inner() ? tree.get_subtree() : tree;
+}
+
+template <typename Base, OuterCoupling Coupling>
+std::vector<std::string_view> LineSolve<Base, Coupling>::list_member_names() const {
+  std::vector<std::string_view> names(this->get_batch_size());
+  for (std::size_t member = 0; member < names.size(); ++member) names[member] = get_member_solve(member).name;
+  return names;
 }
 
 template <typename Base, OuterCoupling Coupling>
@@ -67,7 +89,7 @@ void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskCon
       has_factors |= get_member_solve(member).reduce_slice(stage, open_storage(task, member), get_slice(stage, index),
                                                            record, factors);
     }
-    this->get_tree(stage, index, index).send_record(task, record);
+    get_own_tree(stage, index).send_record(task, record);
   }
   if (!has_factors) return;
   const ConstBytes bytes = factors.get_bytes();
@@ -77,17 +99,31 @@ void LineSolve<Base, Coupling>::eliminate_cells(const PatchStage& stage, TaskCon
 }
 
 template <typename Base, OuterCoupling Coupling>
+void LineSolve<Base, Coupling>::merge_ends(const PatchStage& stage, TaskContext& task) const {
+  const GatherTree tree = this->get_tree(stage);
+  const MergedLines lines(list_member_names(), this->get_grid(), tree.get_subtree().receive_records(task));
+  tree.get_upper_tree().send_records(task, lines.pack_records());
+}
+
+/// Merging again is cheaper than keeping the result in a block.
+template <typename Base, OuterCoupling Coupling>
+void LineSolve<Base, Coupling>::split_ends(const PatchStage& stage, TaskContext& task) const {
+  const GatherTree tree = this->get_tree(stage);
+  const std::vector<GatheredRecord> records = tree.get_subtree().receive_records(task);
+  std::vector<ArrayUnpacker> replies = tree.get_upper_tree().receive_replies(task);
+  tree.get_subtree().send_replies(task, records, {},
+                                  MergedLines(list_member_names(), this->get_grid(), records).split_replies(replies));
+}
+
+template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::solve_ends(const PatchStage& stage, TaskContext& task) const {
   const auto index = static_cast<int>(task.get_argument());
   const GatherTree tree = this->get_tree(stage, index, index);
   const Box slice = get_slice(stage, index);
   const PatchGrid grid{{slice.get_extent(0), slice.get_extent(1), slice.get_extent(2)}, this->get_grid().axes};
   const std::vector<GatheredRecord> records = tree.receive_records(task);
-  std::vector<std::string_view> names;
-  for (std::size_t member = 0; member < this->get_batch_size(); ++member)
-    names.push_back(get_member_solve(member).name);
   tree.send_replies(task, records, {},
-                    solve_line_batch(names, stage.program.topology, grid, Coupling, records, scheme_));
+                    solve_line_batch(list_member_names(), stage.program.topology, grid, Coupling, records, scheme_));
 }
 
 template <typename Base, OuterCoupling Coupling>
@@ -97,7 +133,7 @@ void LineSolve<Base, Coupling>::substitute_ends(const PatchStage& stage, TaskCon
       std::as_bytes(write_values(task, equations_block_).subspan(batch_size * count_storage_values())));
   for (int index = 0; index < this->count_trees(stage); ++index) {
     const Box box = get_slice(stage, index);
-    ArrayUnpacker replies = this->get_tree(stage, index, index).receive_reply(task).own;
+    ArrayUnpacker replies = get_own_tree(stage, index).receive_reply(task).own;
     for (std::size_t member = 0; member < batch_size; ++member) {
       const LineSolve& solve = get_member_solve(member);
       solve.substitute_slice(open_storage(task, member), box, replies.read_array(), factors,

@@ -37,6 +37,10 @@ class LineSolve : public Base {
                                 ArrayUnpacker& factors, const MutableArray& solution) const = 0;
   virtual void complete_solution(std::span<double> /*storage*/, const MutableArray& /*solution*/) const {}
 
+  [[nodiscard]] bool merges_records() const final { return Coupling == OuterCoupling::kToFace; }
+  /// The tree to which the patch sends its own record.
+  [[nodiscard]] GatherTree get_own_tree(const PatchStage& stage, int tree_index) const;
+  [[nodiscard]] std::vector<std::string_view> list_member_names() const;
   std::optional<std::uint64_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const final;
   [[nodiscard]] Box get_slice(const PatchStage& stage, int tree_index) const;
   [[nodiscard]] const LineSolve& get_member_solve(std::size_t member_index) const {
@@ -46,12 +50,16 @@ class LineSolve : public Base {
     return write_values(task, equations_block_).subspan(member_index * count_storage_values(), count_storage_values());
   }
   void eliminate_cells(const PatchStage& stage, TaskContext& task) const;
+  void merge_ends(const PatchStage& stage, TaskContext& task) const;
+  void split_ends(const PatchStage& stage, TaskContext& task) const;
   void solve_ends(const PatchStage& stage, TaskContext& task) const;
   void substitute_ends(const PatchStage& stage, TaskContext& task) const;
 
   LineScheme scheme_;
   BlockId equations_block_ = 0;  ///< The storage of each member of the batch, and then any factors.
   TaskType eliminate_task_ = 0;
+  TaskType merge_task_ = 0;
+  TaskType split_task_ = 0;
   TaskType solve_task_ = 0;
   TaskType substitute_task_ = 0;
 };

@@ -386,7 +386,13 @@ class LineSystem {
 LineSolution solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
                                OuterCoupling coupling, std::span<GatheredRecord> records, const LineScheme& scheme) {
   const ScopedTrapMask trap_mask;
-  std::vector<GatheredLink> links = match_links(records, grid.axes);
+  std::map<PatchId, PatchId> first_patches;
+  for (const GatheredRecord& record : records.first(coupling == OuterCoupling::kToFace ? records.size() : 0)) {
+    ArrayUnpacker arrays(record.bytes);
+    const auto [first, last] = ConductingEnds(arrays).end_patches;
+    if (first != last) first_patches.emplace(last, first);
+  }
+  std::vector<GatheredLink> links = match_links(records, grid.axes, first_patches);
   const bool has_level_faces = std::ranges::any_of(links, &Link::is_finer, &GatheredLink::link);
   const bool has_branches = has_level_faces && (get_refined_axes(topology) & ~grid.axes).any();
   LineSolution solution =

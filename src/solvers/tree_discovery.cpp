@@ -98,13 +98,15 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
   return index + 1;
 }
 
-TreeNeighbors TreeDiscovery::get_neighbors(const PatchStage& stage, const PatchEditor& patch) const {
+TreeNeighbors TreeDiscovery::get_neighbors(const PatchStage& stage, const PatchEditor& patch,
+                                           bool merges_records) const {
   if (can_have_levels(stage.program)) {
     const auto neighbors = view_as<std::uint64_t>(patch.read_block(neighbors_block_)).subspan(1);
     return {neighbors.begin(), neighbors.end()};
   }
   const RootCluster& cluster = partition_->get_cluster(partition_->find_cluster_index(stage.id));
-  return list_tree_neighbors(cluster.roots, cluster.leading_root, stage.id, max_tree_count_);
+  const bool is_deep_tree_better = merges_records && cluster.roots.size() > kMaxDirectMemberCount;
+  return list_tree_neighbors(cluster.roots, cluster.leading_root, stage.id, is_deep_tree_better ? 1 : max_tree_count_);
 }
 
 /// The round that reduction 0 would have if this operation contributed to it.
@@ -180,10 +182,11 @@ void TreeDiscovery::send_neighbors(const PatchStage& stage, TaskContext& task) c
   const std::size_t component = partition_->get_cluster(partition_->find_cluster_index(stage.id)).component;
   const std::span<const std::size_t> clusters = partition_->get_cluster_indices(component);
   TreeNeighbors neighbors = list_tree_neighbors(members, stage.id, stage.id, max_tree_count_);
-  neighbors[1] = get_leader(election, clusters.front()).value;
-  if (neighbors[1] == stage.id.value) {
-    for (const std::size_t cluster : clusters.subspan(1)) neighbors.push_back(get_leader(election, cluster).value);
-  }
+  const std::size_t rank = std::ranges::find(clusters, partition_->find_cluster_index(stage.id)) - clusters.begin();
+  const std::vector<std::size_t> ranks = list_tree_ranks(rank, clusters.size(), 0);
+  neighbors[1] = get_leader(election, clusters[ranks.front()]).value;
+  for (const std::size_t child : std::span(ranks).subspan(1))
+    neighbors.push_back(get_leader(election, clusters[child]).value);
   store_neighbors(stage, task, neighbors);
   store_bytes(task, search_block_, {});
 }

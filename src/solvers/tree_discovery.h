@@ -4,7 +4,7 @@
 // senders, so:
 // 1. A global minimum tells all patches the leader of each cluster of roots.
 // 2. Each patch sends its links to its leader, which receives them in breadth-first order, one stage per distance.
-// 3. The leader sends each its neighbors. The leader of a component's first cluster is the parent of the other leaders.
+// 3. The leader sends each its neighbors. The leaders of a component's clusters form a tree too.
 #pragma once
 
 #include <memory>
@@ -35,8 +35,9 @@ class TreeDiscovery final : public Operation {
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override;
   [[nodiscard]] bool can_prefetch() const override { return false; }
 
-  /// Valid after this operation.
-  [[nodiscard]] TreeNeighbors get_neighbors(const PatchStage& stage, const PatchEditor& patch) const;
+  /// Valid after this operation. `merges_records` is true if inner patches send less than they receive.
+  [[nodiscard]] TreeNeighbors get_neighbors(const PatchStage& stage, const PatchEditor& patch,
+                                            bool merges_records) const;
 
   /// After compile. It is empty unless a discovery is under way.
   [[nodiscard]] BlockId get_search_block() const { return search_block_; }
