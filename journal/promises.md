@@ -1,0 +1,74 @@
+# The promises, and their audits
+
+This page lists what the requirements and the manual promise, and records each time that the list was checked under
+faults. Its author wrote none of the product's code. The [earlier audits](promise-audit.md) explain the method.
+
+The last column names the check:
+
+| check | what it does |
+|---|---|
+| history | Runs 3 to 16 `node` processes in one network namespace per host, for one to two minutes of random faults. It records every request and reply of concurrent clients, and checks the record. It has its own readers of exports and segments, and counts the copies on the disks. |
+| cluster | Runs a random program on 3 to 8 nodes of 1 to 33 workers, over TCP, shared memory or both, with kills, pauses, empty disks, additions and drains. It compares digests, exports and task totals with `reference`. It also runs under ThreadSanitizer. |
+| campaign | The simulator's [fault campaign](../docs/internals/testing.md#the-fault-campaign), with new seeds. Only it has power losses. |
+| programs | Random mesh programs, whose stencils and coefficients change with the step, the patch and the data. Their results are compared with those of an earlier build, of `reference --check` and of `simulate --faults`. |
+| Slurm | Random reboots, kills and cancelled steps under a private Slurm of 4 hosts. |
+| tests | Not audited here. The project's own tests cover it. |
+
+Except for the campaign and the tests, these checks are scripts that are not in the repository.
+
+## The requirements
+
+| promise | check |
+|---|---|
+| Each step has the bits of the single-process reference, after any stealing, crash, pause or partition. | all |
+| A step is acknowledged only when 3 nodes have synced it, and it outlives any 2 of them. | history, campaign |
+| Each task takes effect once. A crash repeats only the lost work, from recorded inputs. | history, cluster, campaign |
+| Clients get the steps in order, with no gap. | history, cluster, Slurm |
+| Without 3 nodes that can store, nothing commits, and the run says why. | history, campaign |
+| Idle nodes do not swamp busy ones, large patches do not bounce, and halo tasks do not starve. | tests |
+| Far less than 45% of the time is idle on 2,000 nodes, for 30 days and 40 TB. | tests and benchmarks; simulated at that size |
+
+## The manual
+
+| topic | promise | check |
+|---|---|---|
+| Copies | They span 3 failure domains whenever 3 can store, and are spread again when a domain returns. | history |
+| | `min_copies` and `min_failure_domains` never exceed what the disks hold. | history, campaign |
+| | Repair restores 3 verified copies after a loss, and before the nodes exit at the last step. | history, campaign |
+| | A read never returns corrupt bytes. It uses another copy, or names the loss. | history, campaign |
+| | A full, failed or hung disk counts as no copy. With 3 others, commits go on after about 15 s. | history, campaign |
+| | `drain` lowers no copy count. | history |
+| Restarts | After all nodes die, a resume loses no acknowledged step, even with 2 empty, old or damaged directories. | history, campaign |
+| | Any 2 of 5 or more nodes can be lost without an operator. Otherwise `status` names `recover`. | history, campaign |
+| | Empty, old or copied disks neither roll a run back nor found a second one. | history, campaign |
+| | A node that is cut off never reports `running`, and never calls a step uncommitted or lost. | history |
+| | An evicted node that lives rejoins by itself. One broken link evicts nobody. | history |
+| | A stop ends all nodes at one step with exit code 75, and the same command resumes, also with other workers. | history |
+| Retention | Nothing is deleted without a rule or `prune`. Reading a dropped step says that it was dropped. | history |
+| | A consumer skips no step, and its unread steps are kept. | history |
+| | Settings change only if a resume names them. A new rule deletes nothing that was kept. | history, campaign |
+| Archive | It gets each selected step and the last one, atomically, also with 2 bad mounts or after 2 losses. | history, campaign |
+| | Nodes delete a kept step only after reading it back from the archive. | campaign |
+| | A failing archive does not stop the run, and `status` warns. Empty nodes resume from it. | history |
+| Clients | `export` gives the reference's bytes from a running cluster, a stopped one or an archive, with 2 nodes down. | history, cluster |
+| | A failed export leaves no file. `series` and `list-steps` are exact and complete. | history |
+| | The report's steps and task totals are exact, and equal on all nodes. | history, cluster |
+| | The dashboard's causes add up to its lost time, and it shows losses and pauses. | by hand |
+| Slurm | A reboot or a killed job step loses no commit. The job requeues itself once the archive has advanced. | Slurm |
+| Programs | No output depends on nodes, workers, policy, costs or audits. | cluster, programs |
+| | A broken rule, a crash or a non-finite value fails the run with the same named error from each command. | tests |
+| | Regrids and flux updates conserve, and solves reach their tolerance or fail the step. | programs, tests |
+| | A task of any finite length finishes, and `replay` runs a failed one alone. | tests |
+| Upgrades | Data of every earlier version opens. Another build or input is refused, and `--from` continues it. | tests |
+| Resources | A node's memory, threads and descriptors are bounded, over any number of steps. | tests |
+| Security | A peer without the secret can neither read nor affect a run. Other local users cannot read its data. | tests |
+
+[Guarantees](../docs/reference/guarantees.md) states where the manual promises less than the requirements. The main cases
+are that tasks must be deterministic, that an archived step has one copy, that only archived steps outlive a batch job,
+and that 2 lost logs of 3 or 4 need `recover`.
+
+## Audits
+
+| commit | state | what ran | result |
+|---|---|---|---|
+| `56704e12` | Before the changes to the engine and the commit pipeline | history from seed 71000, cluster from 1000 and 5000, campaign from 71,000,000, 6 Slurm histories | Nothing failed. |
