@@ -39,7 +39,8 @@ void write_key_file(Disk& disk, const RunKey& key, Disk::WriteCallback callback)
 }
 
 bool has_segment_files(Disk& disk) {
-  return std::ranges::any_of(disk.list_files(), [](const FileInfo& file) { return file.name.ends_with(".segment"); });
+  return std::ranges::any_of(disk.list_files(),
+                             [](const FileInfo& file) { return file.name.ends_with(kSegmentExtension); });
 }
 
 bool has_run_data(Disk& disk) { return has_segment_files(disk) || !list_history_segments(disk).empty(); }

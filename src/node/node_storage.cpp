@@ -20,6 +20,9 @@ namespace nudge {
 namespace {
 
 constexpr Duration kRetentionInterval = std::chrono::seconds(1);
+/// The root logs the retention before the interval ends once this much per member has committed. A new segment can
+/// then reuse the file of a dropped one, and a fast run holds few more steps than it keeps.
+constexpr std::uint64_t kRetentionBytesPerMember = 16 << 20;
 /// After the final step, a node waits for repair until that has made no progress for this long.
 constexpr Duration kRepairProgressTimeout = std::chrono::seconds(30);
 constexpr Duration kFirstProgressDelay = std::chrono::milliseconds(500);
@@ -82,6 +85,9 @@ class NodeStorage final : public Storage {
     context_.durable_step = context_.committed_step;
     if (!context_.view) return;
     update_retention();
+    unlogged_commit_bytes_ += commit.size_bytes;
+    if (context_.is_root() && unlogged_commit_bytes_ >= kRetentionBytesPerMember * context_.view->get_size())
+      retention_timer_.start({});
     release_durable_steps();
     source_.on_commit();
     auditor_.on_commit();
@@ -178,6 +184,7 @@ class NodeStorage final : public Storage {
   }
 
   void log_retention() {
+    unlogged_commit_bytes_ = 0;
     RetentionState state = context_.retention.get_target_state();
     archiver_.amend_retention(state);
     if (!context_.is_root() || state == context_.retention.get_logged_state()) return;
@@ -247,6 +254,7 @@ class NodeStorage final : public Storage {
   TimePoint earliest_exit_time_;
   TimePoint repair_deadline_;
   std::string repair_progress_;
+  std::uint64_t unlogged_commit_bytes_ = 0;  ///< Of the commits since log_retention.
   bool is_congested_ = false;
 };
 

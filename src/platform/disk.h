@@ -42,6 +42,8 @@ class MissingFileError : public Error {
 
 /// Ends the names of the files that no later process needs.
 inline constexpr const char* kScratchExtension = ".nudge-scratch";
+/// See DiskQueueSelector.
+inline constexpr const char* kSegmentExtension = ".segment";
 
 struct FileInfo {
   std::string name;
@@ -68,7 +70,9 @@ struct WriteVerifier {
 };
 
 /// A name may have the form SUBDIRECTORY/FILE; list_files need not return such files.
-/// Operations on one file take effect in call order. Callbacks run on the event loop, never inside the call.
+/// Operations on one file take effect in call order, and so do those on all files that are not segments. A write at
+/// offset 0 of a segment, and its deletion, follow all earlier operations on such files. Any other operation on a
+/// segment is unordered with other files. Callbacks run on the event loop, never inside the call.
 /// After a power loss, an unfinished write may be missing, torn or partly garbage; finished ones are intact.
 class Disk {
  public:
@@ -136,7 +140,7 @@ class Disk {
   virtual void recycle(const std::string& name, WriteCallback callback) { remove(name, std::move(callback)); }
   /// The elapsed time of recent writes, with their syncs. Zero if unknown.
   [[nodiscard]] virtual double get_write_seconds_per_byte() const { return 0; }
-  /// True if operations are pending, and none has completed within kDiskStallTimeout.
+  /// True if operations are pending in a queue of which none has completed within kDiskStallTimeout.
   [[nodiscard]] virtual bool is_stalled() const { return false; }
   /// As of a recent operation. Very large if the file system reports no size.
   [[nodiscard]] virtual std::uint64_t get_free_bytes() const = 0;

@@ -4,7 +4,6 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <cmath>
 #include <thread>
 
 #include "base/check.h"
@@ -19,16 +18,8 @@ constexpr Duration kMinMemoryReleaseInterval = std::chrono::milliseconds(50);
 /// Limits the releases to 1% of the time on a large heap.
 constexpr int kMemoryReleaseIntervalFactor = 100;
 
-/// Bounds how long one write waits for the others that share its sync.
-constexpr std::uint64_t kMaxRoundBytes = 16 << 20;
-/// Spare files must not fill a disk, which other nodes may share.
-constexpr std::uint64_t kMinFreeBytesPerSpareByte = 16;
 constexpr std::size_t kMaxOpenPrivateFiles = 16;
 constexpr Duration kSharedFileIdleTimeout = std::chrono::milliseconds(500);
-/// The weight of a round in the measured write time falls by the factor e while this much more is written.
-constexpr double kWriteTimeDecayBytes = 64 << 20;
-/// For a file system that reports no size, such as ramfs. A write then reports a lack of space.
-constexpr std::uint64_t kUnknownFreeBytes = std::uint64_t{1} << 60U;
 
 void run_verifier(DiskOperation& operation, bool is_written) {
   const WriteVerifier& verifier = operation.verifier;
@@ -47,8 +38,8 @@ Buffer list_entry_names(const std::filesystem::path& directory) {
 }  // namespace
 
 std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std::filesystem::path& directory,
-                                                     FileAccess access) {
-  auto disk_thread = std::make_shared<DiskThread>(loop, directory, access);
+                                                     FileAccess access, std::shared_ptr<DiskStatistics> statistics) {
+  auto disk_thread = std::make_shared<DiskThread>(loop, directory, access, std::move(statistics));
   try {
     std::thread(&DiskThread::run_rounds, disk_thread).detach();
   } catch (const std::system_error& error) {
@@ -58,18 +49,20 @@ std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std:
   return disk_thread;
 }
 
-DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access)
-    : loop_(loop), directory_(directory), access_(access), writer_(directory, access), free_bytes_(kUnknownFreeBytes) {
+DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access,
+                       std::shared_ptr<DiskStatistics> statistics)
+    : loop_(loop),
+      directory_(directory),
+      access_(access),
+      writer_(directory, access),
+      statistics_(std::move(statistics)) {
   // The server of a shared directory may hang, which must block only the disk thread.
   if (access == FileAccess::kPrivate) measure_free_bytes();
 }
 
 void DiskThread::submit_operations(std::vector<DiskOperation> operations) {
-  {
-    const std::lock_guard guard(mutex_);
-    std::ranges::move(operations, std::back_inserter(queue_));
-  }
-  state_changed_.notify_all();
+  const std::lock_guard guard(mutex_);
+  std::ranges::move(operations, std::back_inserter(queue_));
 }
 
 void DiskThread::stop_thread(std::optional<Duration> timeout) {
@@ -89,15 +82,15 @@ bool DiskThread::is_stalled() const {
 void DiskThread::run_rounds() {
   ::pthread_setname_np(::pthread_self(), "nudge-disk");
   for (Round round; !(round = take_round()).empty();) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    execute_round(round);
-    sync_written_files(round);
-    if (round.back().kind == Kind::kWrite) measure_write_time(round, std::chrono::steady_clock::now() - start_time);
+    execute_and_sync(round);
     writer_.close_idle_files(access_ == FileAccess::kShared ? 1 : kMaxOpenPrivateFiles);
     if (round.back().kind != Kind::kRead) measure_free_bytes();
     post_results(std::move(round));
     if (access_ == FileAccess::kShared) close_shared_files_if_idle();
-    if (writer_.count_spare_bytes() > 0 && !wait_for_operation(SpareFiles::kLifetime)) writer_.release_spare_space();
+    if (writer_.count_spare_bytes() > 0 && !wait_for_operation(SpareFiles::kLifetime)) {
+      writer_.release_spare_space();
+      measure_free_bytes();
+    }
   }
   writer_.release_spare_space();
   writer_.delete_scratch_files();
@@ -128,12 +121,25 @@ DiskThread::Round DiskThread::take_round() {
   state_changed_.wait(guard, [this] { return !queue_.empty() || is_stopping_; });
   progress_time_ = std::chrono::steady_clock::now();
   Round round;
-  for (std::uint64_t size_bytes = 0; !queue_.empty() && size_bytes < kMaxRoundBytes; queue_.pop_front()) {
+  for (std::uint64_t size_bytes = 0; !queue_.empty() && size_bytes < kMaxDiskRoundBytes; queue_.pop_front()) {
     if (!round.empty() && (queue_.front().kind == Kind::kWrite) != (round.front().kind == Kind::kWrite)) break;
-    size_bytes += std::min(queue_.front().size_bytes, kMaxRoundBytes);
+    size_bytes += std::min(queue_.front().size_bytes, kMaxDiskRoundBytes);
     round.push_back(std::move(queue_.front()));
   }
   return round;
+}
+
+void DiskThread::execute_and_sync(Round& round) {
+  std::uint64_t size_bytes = 0;
+  for (const DiskOperation& operation : round) {
+    if (operation.awaited_barrier.valid()) operation.awaited_barrier.wait();
+    size_bytes += operation.size_bytes;
+  }
+  if (round.back().kind != Kind::kWrite) return execute_round(round);
+  statistics_->begin_write();
+  execute_round(round);
+  sync_written_files(round);
+  statistics_->end_write(size_bytes);
 }
 
 /// Adjacent writes to one file become one.
@@ -189,6 +195,8 @@ void DiskThread::execute_operation(DiskOperation& operation, const BufferChain& 
     case Kind::kReadEntryNames:
       operation.result = list_entry_names(directory_ / operation.name);
       return;
+    case Kind::kBarrier:
+      return operation.barrier->set_value();
   }
 }
 
@@ -216,23 +224,8 @@ void DiskThread::post_results(Round round) {
 }
 
 void DiskThread::measure_free_bytes() {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(directory_, error);
-  // After an error the next write reports the real cause, which is not a full disk.
-  if (error || space.capacity == 0) return;
-  const std::uint64_t spare_bytes = writer_.count_spare_bytes();
-  if (space.available < kMinFreeBytesPerSpareByte * (spare_bytes + kMaxRoundBytes)) writer_.release_spare_space();
-  free_bytes_ = space.available + spare_bytes;
-}
-
-void DiskThread::measure_write_time(const Round& round, Duration elapsed_time) {
-  double size_bytes = 0;
-  for (const DiskOperation& operation : round) size_bytes += static_cast<double>(operation.size_bytes);
-  const double decay = std::exp(-size_bytes / kWriteTimeDecayBytes);
-  recent_write_seconds_ = decay * recent_write_seconds_ + to_seconds(elapsed_time);
-  recent_write_bytes_ = decay * recent_write_bytes_ + size_bytes;
-  // The time of the first few small writes is all latency.
-  write_seconds_per_byte_ = recent_write_seconds_ / std::max<double>(recent_write_bytes_, kMaxRoundBytes);
+  if (!statistics_->measure_free_bytes(writer_.count_spare_bytes(), counted_spare_bytes_))
+    writer_.release_spare_space();
 }
 
 }  // namespace nudge

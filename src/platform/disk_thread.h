@@ -1,13 +1,15 @@
-// The thread that executes the file operations of one directory.
+// A thread that executes one queue of file operations.
 #pragma once
 
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <optional>
 
 #include "platform/directory.h"
+#include "platform/disk_statistics.h"
 #include "platform/event_loop.h"
 
 namespace nudge {
@@ -21,7 +23,8 @@ struct DiskOperation {
     kRemove,
     kRecycle,
     kWriteScratch,
-    kReadEntryNames
+    kReadEntryNames,
+    kBarrier,  ///< Fulfills `barrier` once the earlier operations of its queue are durable.
   };
 
   Kind kind;
@@ -33,25 +36,29 @@ struct DiskOperation {
   Disk::ReadCallback on_read;
   WriteVerifier verifier;
   std::function<BufferChain()> create_data;
+  std::shared_ptr<std::promise<void>> barrier;
+  std::shared_future<void> awaited_barrier;  ///< Of another queue. Optional.
   std::error_code error;
   Buffer result;
 };
 
 /// Executes the operations in rounds, with one sync per written file and one wake-up of the loop. Thread-safe.
-class DiskThread {
+class DiskThread final : public Waker {
  public:
   /// The thread shares the ownership of the result until it ends.
   [[nodiscard]] static std::shared_ptr<DiskThread> start_thread(EventLoop& loop, const std::filesystem::path& directory,
-                                                                FileAccess access);
-  DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access);
+                                                                FileAccess access,
+                                                                std::shared_ptr<DiskStatistics> statistics);
+  DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access,
+             std::shared_ptr<DiskStatistics> statistics);
 
+  /// An idle thread starts them at the next `wake`.
   void submit_operations(std::vector<DiskOperation> operations);
+  void wake() override { state_changed_.notify_all(); }
   /// Waits until the submitted operations are executed, or for `timeout`. The loop is not used afterwards.
   void stop_thread(std::optional<Duration> timeout);
   /// See Disk::is_stalled.
   [[nodiscard]] bool is_stalled() const;
-  [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
-  [[nodiscard]] double get_write_seconds_per_byte() const { return write_seconds_per_byte_; }
 
  private:
   using Round = std::vector<DiskOperation>;
@@ -63,6 +70,7 @@ class DiskThread {
   void close_shared_files_if_idle();
   /// Empty once the thread is to end.
   [[nodiscard]] Round take_round();
+  void execute_and_sync(Round& round);
   void execute_round(Round& round);
   void execute_operation(DiskOperation& operation, const BufferChain& data);
   /// Spilled data is read back by another thread than wrote it, and no thread reuses the free memory of another arena.
@@ -70,20 +78,17 @@ class DiskThread {
   void sync_written_files(Round& round);
   void post_results(Round round);
   void measure_free_bytes();
-  void measure_write_time(const Round& round, Duration elapsed_time);
 
   EventLoop& loop_;
   std::filesystem::path directory_;
   FileAccess access_;
   DirectoryWriter writer_;
   SequentialReader reader_;
-  std::atomic<std::uint64_t> free_bytes_;
+  std::shared_ptr<DiskStatistics> statistics_;
+  std::uint64_t counted_spare_bytes_ = 0;  ///< See DiskStatistics::measure_free_bytes.
   /// When the thread last began a round or completed an operation. TimePoint::max() while it waits for operations.
   std::atomic<TimePoint> progress_time_{TimePoint::max()};
   TimePoint next_release_time_;
-  double recent_write_seconds_ = 0;
-  double recent_write_bytes_ = 0;
-  std::atomic<double> write_seconds_per_byte_{0};
 
   std::mutex mutex_;
   std::condition_variable state_changed_;

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "platform/blocking_call.h"
+#include "platform/disk_queue_selector.h"
 #include "platform/disk_thread.h"
 #include "platform/file_origin.h"
 #include "platform/file_system_info.h"
@@ -116,17 +117,21 @@ class ReadOnlyDisk : public Disk {
 class LinuxDisk : public ReadOnlyDisk {
  public:
   /// Without a `lock`, other processes share the directory, and a hang does not block the exit.
-  LinuxDisk(EventLoop& loop, const fs::path& directory, std::optional<FileHandle> lock)
+  LinuxDisk(EventLoop& loop, const fs::path& directory, std::optional<FileHandle> lock, std::size_t worker_count)
       : ReadOnlyDisk(directory),
         loop_(loop),
         lock_(std::move(lock)),
         file_system_info_(lock_ ? identify_file_system(directory) : FileSystemInfo{}),
-        thread_(DiskThread::start_thread(loop, get_directory(), lock_ ? FileAccess::kPrivate : FileAccess::kShared)),
-        scratch_thread_(lock_ ? DiskThread::start_thread(loop, get_directory(), FileAccess::kPrivate) : thread_) {}
+        selector_(worker_count) {
+    while (queues_.size() < selector_.get_queue_count()) queues_.push_back({start_thread()});
+    scratch_thread_ = lock_ ? start_thread() : queues_.front().thread;
+  }
 
   ~LinuxDisk() override {
-    thread_->submit_operations(std::move(unsubmitted_));
-    thread_->stop_thread(lock_ ? std::nullopt : std::optional(kArchiveStopTimeout));
+    for (Queue& queue : queues_) queue.thread->submit_operations(std::move(queue.unsubmitted));
+    // The control queue is the first, so its barriers are executed before another queue waits for them.
+    for (const Queue& queue : queues_)
+      queue.thread->stop_thread(lock_ ? std::nullopt : std::optional(kArchiveStopTimeout));
     scratch_thread_->stop_thread(std::nullopt);
   }
 
@@ -152,11 +157,11 @@ class LinuxDisk : public ReadOnlyDisk {
   }
   void write_scratch(const std::string& name, const std::function<BufferChain()>& create_data,
                      WriteCallback callback) override {
-    last_thread_ = scratch_thread_.get();
     // Woken now, the thread could preempt the caller, which holds the node lock, for the whole write.
     loop_.start_timer({}, [thread = scratch_thread_, name, create_data, callback = std::move(callback)] {
       thread->submit_operations(
           {{.kind = Kind::kWriteScratch, .name = name, .on_written = callback, .create_data = create_data}});
+      thread->wake();
     });
   }
   void replace(const std::string& name, BufferChain data, WriteCallback callback) override {
@@ -171,34 +176,61 @@ class LinuxDisk : public ReadOnlyDisk {
   void recycle(const std::string& name, WriteCallback callback) override {
     enqueue_operation({Kind::kRecycle, name, 0, 0, {}, std::move(callback)});
   }
-  [[nodiscard]] double get_write_seconds_per_byte() const override { return thread_->get_write_seconds_per_byte(); }
-  [[nodiscard]] bool is_stalled() const override { return thread_->is_stalled(); }
-  [[nodiscard]] std::uint64_t get_free_bytes() const override { return last_thread_->get_free_bytes(); }
+  [[nodiscard]] double get_write_seconds_per_byte() const override { return statistics_->get_write_seconds_per_byte(); }
+  [[nodiscard]] bool is_stalled() const override {
+    return std::ranges::any_of(queues_, [](const Queue& queue) { return queue.thread->is_stalled(); });
+  }
+  [[nodiscard]] std::uint64_t get_free_bytes() const override { return statistics_->get_free_bytes(); }
   [[nodiscard]] FileSystemInfo get_file_system_info() const override { return file_system_info_; }
 
  private:
   using Kind = DiskOperation::Kind;
+  struct Queue {
+    std::shared_ptr<DiskThread> thread;
+    std::vector<DiskOperation> unsubmitted;  ///< Under the node lock.
+  };
 
-  /// The operations of one callback reach the thread together, so that they share a round.
+  [[nodiscard]] std::shared_ptr<DiskThread> start_thread() {
+    return DiskThread::start_thread(loop_, get_directory(), lock_ ? FileAccess::kPrivate : FileAccess::kShared,
+                                    statistics_);
+  }
+
+  /// The operations of one callback reach the threads together, so that they share a round.
   void enqueue_operation(DiskOperation operation) {
-    if (unsubmitted_.empty()) loop_.post([this] { thread_->submit_operations(std::exchange(unsubmitted_, {})); });
-    last_thread_ = thread_.get();
-    unsubmitted_.push_back(std::move(operation));
+    if (!std::exchange(is_submission_posted_, true)) loop_.post([this] { submit_operations(); });
+    const std::size_t index = selector_.select_queue(operation.name);
+    if (index != DiskQueueSelector::kControlQueueIndex && operation.kind != Kind::kRead && operation.offset == 0) {
+      const auto barrier = std::make_shared<std::promise<void>>();
+      operation.awaited_barrier = barrier->get_future();
+      queues_[DiskQueueSelector::kControlQueueIndex].unsubmitted.push_back(
+          {.kind = Kind::kBarrier, .barrier = barrier});
+    }
+    queues_[index].unsubmitted.push_back(std::move(operation));
+  }
+
+  void submit_operations() {
+    is_submission_posted_ = false;
+    for (Queue& queue : queues_) {
+      if (queue.unsubmitted.empty()) continue;
+      queue.thread->submit_operations(std::exchange(queue.unsubmitted, {}));
+      loop_.get_lock().wake_after_unlock(*queue.thread);
+    }
   }
 
   EventLoop& loop_;
   std::optional<FileHandle> lock_;
   FileSystemInfo file_system_info_;
-  std::shared_ptr<DiskThread> thread_;
+  std::shared_ptr<DiskStatistics> statistics_ = std::make_shared<DiskStatistics>(get_directory());
+  DiskQueueSelector selector_;
+  std::vector<Queue> queues_;
   std::shared_ptr<DiskThread> scratch_thread_;  ///< Never waits for a sync.
-  DiskThread* last_thread_ = thread_.get();     ///< Of the last operation.
-  std::vector<DiskOperation> unsubmitted_;      ///< Under the node lock.
+  bool is_submission_posted_ = false;
 };
 
 class ArchiveDisk final : public LinuxDisk {
  public:
   ArchiveDisk(EventLoop& loop, const fs::path& directory, Duration timeout)
-      : LinuxDisk(loop, directory, std::nullopt), timeout_(timeout) {}
+      : LinuxDisk(loop, directory, std::nullopt, 0), timeout_(timeout) {}
 
   std::vector<FileInfo> list_matching_files(const NameFilter& is_selected) override {
     return call_unless_hung(get_directory(), [=](Disk& disk) { return disk.list_matching_files(is_selected); });
@@ -271,9 +303,9 @@ FileHandle lock_data_directory(const fs::path& directory) {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const fs::path& directory) {
+std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const fs::path& directory, std::size_t worker_count) {
   try {
-    return std::make_unique<LinuxDisk>(loop, directory, lock_data_directory(fs::absolute(directory)));
+    return std::make_unique<LinuxDisk>(loop, directory, lock_data_directory(fs::absolute(directory)), worker_count);
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::operation_would_block) {
       throw_error("the data directory {} is in use by another process", directory.string());

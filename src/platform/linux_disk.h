@@ -12,7 +12,9 @@ namespace nudge {
 /// Creates `directory` with mode 0700 if needed, and locks it until the Disk is destroyed. Throws Error if it is not
 /// writable or another process has locked it. `loop` must outlive the Disk, and be stopped before its destruction.
 /// That lock excludes no other host, so the caller also needs an EndpointFile or lock_stopped_directory.
-[[nodiscard]] std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const std::filesystem::path& directory);
+/// See DiskQueueSelector for `worker_count`.
+[[nodiscard]] std::unique_ptr<Disk> open_data_directory(EventLoop& loop, const std::filesystem::path& directory,
+                                                        std::size_t worker_count = 0);
 
 /// The same for a directory that several nodes share, so without the lock, and with modes that follow the umask. This
 /// call does not access it, as its server may hang. While it is absent, operations fail. The blocking methods throw

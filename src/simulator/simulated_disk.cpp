@@ -57,18 +57,37 @@ void SimulatedDisk::remove(const std::string& name, WriteCallback callback) {
 
 void SimulatedDisk::enqueue_operation(Operation operation) {
   if (cpu_.is_halted()) return;
-  queued_.push_back(std::move(operation));
-  if (!std::exchange(is_busy_, true)) timeline_.schedule_at(timeline_.get_time(), [this] { start_batch(); });
+  Queue& queue = queues_[selector_.select_queue(operation.name)];
+  if (&queue != &get_control_queue() && operation.kind != Kind::kRead && operation.offset == 0)
+    operation.awaited_count = get_control_queue().enqueued_count;
+  ++queue.enqueued_count;
+  queue.waiting.push_back(std::move(operation));
+  schedule_batch(queue);
 }
 
-void SimulatedDisk::start_batch() {
-  is_busy_ = !queued_.empty();
-  if (!is_busy_) return;
-  batch_.swap(queued_);
-  batch_start_time_ = timeline_.get_time();
+bool SimulatedDisk::is_stalled() const {
+  return std::ranges::any_of(queues_, [&](const Queue& queue) {
+    return !queue.batch.empty() && timeline_.get_time() - queue.batch_start_time > kDiskStallTimeout;
+  });
+}
+
+void SimulatedDisk::schedule_batch(Queue& queue) {
+  if (!queue.waiting.empty() && !std::exchange(queue.is_busy, true))
+    timeline_.schedule_at(timeline_.get_time(), [this, &queue] { start_batch(queue); });
+}
+
+void SimulatedDisk::start_batch(Queue& queue) {
+  const auto end = std::ranges::find_if(queue.waiting, [&](const Operation& operation) {
+    return operation.awaited_count > get_control_queue().finished_count;
+  });
+  queue.batch.assign(std::make_move_iterator(queue.waiting.begin()), std::make_move_iterator(end));
+  queue.waiting.erase(queue.waiting.begin(), end);
+  queue.is_busy = !queue.batch.empty();
+  if (!queue.is_busy) return;
+  queue.batch_start_time = timeline_.get_time();
   double size_bytes = 0;
   bool needs_sync = false;
-  for (const Operation& operation : batch_) {
+  for (const Operation& operation : queue.batch) {
     needs_sync |= operation.kind != Kind::kRead;
     const auto file = volume_.files.find(operation.name);
     const std::uint64_t file_bytes = file == volume_.files.end() ? 0 : file->second.get_size_bytes();
@@ -76,25 +95,30 @@ void SimulatedDisk::start_batch() {
   }
   cpu_.charge_loop_time((needs_sync ? profile_.sync_cpu_time : profile_.packet_cpu_time) +
                         from_seconds(size_bytes * profile_.disk_cpu_seconds_per_byte));
-  const Duration duration = (needs_sync ? profile_.sync_latency : profile_.read_latency) +
-                            from_seconds(size_bytes / profile_.disk_bytes_per_second);
-  timeline_.schedule_at(timeline_.get_time() + scale_duration(duration, volume_.slowdown), [this] { finish_batch(); });
+  const Duration transfer_time =
+      scale_duration(from_seconds(size_bytes / profile_.disk_bytes_per_second), volume_.slowdown);
+  Duration end_time = timeline_.get_time() + transfer_time;
+  if (&queue != &get_control_queue())
+    end_time = transfer_end_time_ = std::max(end_time, transfer_end_time_ + transfer_time);
+  end_time += scale_duration(needs_sync ? profile_.sync_latency : profile_.read_latency, volume_.slowdown);
+  timeline_.schedule_at(end_time, [this, &queue] { finish_batch(queue); });
 }
 
-void SimulatedDisk::finish_batch() {
-  if (volume_.is_hung && !batch_.empty()) {
-    timeline_.schedule_at(timeline_.get_time() + kHangPollInterval, [this] { finish_batch(); });
+void SimulatedDisk::finish_batch(Queue& queue) {
+  if (volume_.is_hung && !queue.batch.empty()) {
+    timeline_.schedule_at(timeline_.get_time() + kHangPollInterval, [this, &queue] { finish_batch(queue); });
     return;
   }
-  for (Operation& operation : batch_) {
+  for (Operation& operation : queue.batch) {
     if (operation.kind == Kind::kRead) {
       finish_read(operation);
     } else if (const std::error_code error = apply_mutation(operation); operation.on_written) {
       cpu_.post_callback([callback = std::move(operation.on_written), error] { callback(error); });
     }
   }
-  batch_.clear();
-  start_batch();
+  queue.finished_count += std::exchange(queue.batch, {}).size();
+  start_batch(queue);
+  for (Queue& other : queues_) schedule_batch(other);
 }
 
 void SimulatedDisk::finish_read(Operation& operation) {
@@ -135,10 +159,14 @@ std::error_code SimulatedDisk::apply_mutation(Operation& operation) {
 }
 
 void SimulatedDisk::abort_operations(SeededRandom& random, bool is_power_loss) {
-  batch_.resize(random.draw_integer(0, batch_.size()));
-  for (Operation& operation : batch_) {
+  for (Queue& queue : queues_) abort_batch(queue, random, is_power_loss);
+}
+
+void SimulatedDisk::abort_batch(Queue& queue, SeededRandom& random, bool is_power_loss) {
+  queue.batch.resize(random.draw_integer(0, queue.batch.size()));
+  for (Operation& operation : queue.batch) {
     if (operation.kind == Kind::kRead) continue;
-    if (operation.kind == Kind::kWrite && (is_power_loss || &operation == &batch_.back())) {
+    if (operation.kind == Kind::kWrite && (is_power_loss || &operation == &queue.batch.back())) {
       if (is_power_loss && random.draw_boolean(0.25)) continue;
       if (random.draw_boolean(0.5)) operation.size_bytes = random.draw_integer(0, operation.size_bytes);
       const Buffer data = flatten_chain(operation.data).slice(0, operation.size_bytes);
@@ -146,8 +174,9 @@ void SimulatedDisk::abort_operations(SeededRandom& random, bool is_power_loss) {
     }
     apply_mutation(operation);
   }
-  batch_.clear();
-  queued_.clear();
+  queue.batch.clear();
+  queue.waiting.clear();
+  queue.finished_count = queue.enqueued_count;
 }
 
 }  // namespace nudge

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "storage/chunk_codec.h"
-
 #include "base/lz4_block.h"
+#include "platform/disk.h"
+#include "storage/chunk_codec.h"
 
 namespace nudge {
 namespace {
@@ -16,7 +16,6 @@ constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 60U;
 constexpr std::uint32_t kCompressedSizeBit = 1U << 31U;
 constexpr std::uint64_t kCompressedMetadataBit = std::uint64_t{1} << 63U;
 constexpr std::uint64_t kMaxLz4Ratio = 255;
-constexpr const char* kSegmentSuffix = ".segment";
 /// Beyond this, a segment stores further repeated chunks every time.
 constexpr std::uint64_t kMaxCopiedBytes = 256 << 20;
 
@@ -120,10 +119,10 @@ void StoredRecord::copy_to(PatchRecord& record) const {
 }
 
 std::string format_segment_name(const SegmentId& segment) {
-  return fmt::format("{:016x}-{:08}{}", segment.writer, segment.sequence, kSegmentSuffix);
+  return fmt::format("{:016x}-{:08}{}", segment.writer, segment.sequence, kSegmentExtension);
 }
 
-bool is_segment_name(const std::string& file_name) { return file_name.ends_with(kSegmentSuffix); }
+bool is_segment_name(const std::string& file_name) { return file_name.ends_with(kSegmentExtension); }
 
 std::optional<BatchHeader> decode_batch_header(const BufferChain& bytes) {
   if (get_size_bytes(bytes) < kBatchHeaderBytes) return std::nullopt;

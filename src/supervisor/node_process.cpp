@@ -170,7 +170,8 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
              .first_pinned_core = config.process.is_pinned ? std::optional(config.first_core) : std::nullopt,
              .log_file = config.data_directory / kLogFileName,
              .log_level = config.process.is_verbose ? LogLevel::kDebug : LogLevel::kInfo});
-  const std::unique_ptr<Disk> disk = open_data_directory(host.get_event_loop(), config.data_directory);
+  const std::unique_ptr<Disk> disk =
+      open_data_directory(host.get_event_loop(), config.data_directory, config.run.worker_count);
   std::unique_ptr<Disk> archive;
   if (!config.run.archive_directory.empty()) {
     archive = open_archive_directory(host.get_event_loop(), config.run.archive_directory);
