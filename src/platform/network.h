@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "platform/data_link.h"
 
 namespace nudge {
 
@@ -19,8 +21,6 @@ enum class Lane : std::uint8_t {
   kBulk,       ///< Replication, repair, exports, background copies of patches.
 };
 inline constexpr std::size_t kLaneCount = 4;
-
-using MessageType = std::uint16_t;
 
 /// HOST:PORT.
 using Address = std::string;
@@ -50,9 +50,10 @@ class NetworkHandler {
 /// tunnels and the hypervisor. See journal/link-costs.md.
 struct LinkEstimate {
   Duration round_trip{};
-  Duration message_cpu_time{};      ///< Per end. Messages that share a write count as one.
-  double bytes_per_second = 0;      ///< Of all links together, in one direction.
-  double cpu_seconds_per_byte = 0;  ///< Per end.
+  Duration message_cpu_time{};       ///< Per end. Messages that share a write count as one.
+  double bytes_per_second = 0;       ///< Of all links together, in one direction.
+  double cpu_seconds_per_byte = 0;   ///< Per end.
+  double bulk_bytes_per_second = 0;  ///< As bytes_per_second, for messages that may take data links.
 };
 
 /// The peer's machine has not acknowledged this node's packets for `duration`. A slow process does not cause that.
@@ -91,6 +92,9 @@ class Network {
   virtual void set_persistent_peers(const std::vector<NodeId>& /*peers*/) {}
   /// Tests the open link to a member from end to end, because an expected message is late.
   virtual void probe_link(NodeId /*peer*/) {}
+  /// Starts to open one link to `peer` for each link thread, of which a node may have none. They must not outlive this
+  /// object. Their failures are not reported to the handler.
+  [[nodiscard]] virtual std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId /*peer*/) { return {}; }
 
   /// Whether a message to `peer` would leave without waiting for a handshake.
   [[nodiscard]] virtual bool is_connected(NodeId peer) const = 0;

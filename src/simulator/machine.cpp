@@ -29,7 +29,7 @@ class Machine::Incarnation final : public Process {
             owner.task_slowdown_, random.draw_duration(kMaxClockOffset)),
         network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
         rerouting_network(std::in_place, cpu, *this, network),
-        disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_),
+        disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_, cpu.get_worker_count()),
         archive(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.mount_state_,
                 owner.simulator_.get_archive(), owner.simulator_.get_archive_mount_point()),
         platform{cpu, *rerouting_network, disk, cpu, *this, owner.options_.has_archive ? &archive : nullptr} {}
@@ -119,6 +119,7 @@ void Machine::terminate_process(Termination termination) {
   Incarnation* incarnation = std::exchange(current_, nullptr);
   if (incarnation == nullptr) return;
   simulator_.get_fabric().get_port(index_).network = nullptr;
+  if (termination == Termination::kExit) incarnation->rerouting_network->close_data_links();
   incarnation->network.close_links(termination == Termination::kExit);
   incarnation->cpu.stop_execution();
   incarnation->disk.abort_operations(random_, termination == Termination::kPowerLoss);

@@ -160,6 +160,7 @@ void SimulatedNetwork::reset_traffic() {
 }
 
 void SimulatedNetwork::reset_links(MachineIndex machine) {
+  break_data_links(false);
   for (const auto& [id, link] : links_) {
     if (link.machine != machine) continue;
     fabric_.abort_link(machine_, machine, get_other_end(id));
@@ -169,6 +170,7 @@ void SimulatedNetwork::reset_links(MachineIndex machine) {
 }
 
 void SimulatedNetwork::stall_links(MachineIndex machine) {
+  break_data_links(true);
   for (auto& [id, link] : links_) link.is_input_stalled |= link.machine == machine && link.is_open;
 }
 

@@ -32,6 +32,8 @@ class SimulatedNetwork final : public Network {
   void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
+  /// Each delays its messages by a random time, so that they overtake each other, and then uses the ordinary link.
+  [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override;
@@ -48,10 +50,18 @@ class SimulatedNetwork final : public Network {
   /// Nothing arrives any more on the open links with `machine`, and its kernel notices nothing, as behind a stuck
   /// proxy.
   void stall_links(MachineIndex machine);
+  /// The data links that exist lose their messages from now on. Unless `is_silent`, they also report a failure.
+  void break_data_links(bool is_silent);
   /// Ends all links. With `flushes`, the messages queued on open links are sent first.
   void close_links(bool flushes);
 
  private:
+  class DelayingLink;
+  /// Shared by the data links that were opened since the last break_data_links.
+  struct DataLinkFaults {
+    bool loses_messages = false;
+    bool has_failed = false;
+  };
   struct QueuedMessage {
     Packet::Message message;
     std::uint64_t unsent_bytes;
@@ -131,7 +141,8 @@ class SimulatedNetwork final : public Network {
   Duration egress_busy_until_{};
   Duration ingress_busy_until_{};
   std::vector<NodeId> persistent_peers_;
-  LinkEstimator estimator_{&cpu_};
+  LinkEstimator estimator_{&cpu_, count_link_threads(cpu_.get_worker_count())};
+  std::shared_ptr<DataLinkFaults> data_link_faults_;
   LinkEstimate estimate_ = estimator_.get_estimate();
   MachineTraffic traffic_;
 };

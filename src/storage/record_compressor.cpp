@@ -56,8 +56,8 @@ double StoredByteCost::estimate_seconds(const LinkEstimate& link, double disk_se
                                         std::size_t worker_count) const {
   const auto core_count = static_cast<double>(worker_count);
   // A link sends and receives at the same time.
-  const double copy_seconds =
-      std::max(2 * link.cpu_seconds_per_byte, link.bytes_per_second > 0 ? core_count / link.bytes_per_second : 0);
+  const double copy_seconds = std::max(2 * link.cpu_seconds_per_byte,
+                                       link.bulk_bytes_per_second > 0 ? core_count / link.bulk_bytes_per_second : 0);
   return (kReplicaCount - 1) * copy_seconds + kReplicaCount * disk_weight_ * core_count * disk_seconds_per_byte;
 }
 

@@ -73,7 +73,8 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
 
 void ReplicatedSegment::send_batches() {
   const std::uint64_t previous_offset = sent_offset_;
-  const std::uint64_t window_bytes = std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes);
+  const std::uint64_t window_bytes = std::max(std::min(max_step_bytes_ / kWindowsPerStep, kMaxWindowBytes),
+                                              context_.get_write_limits().min_window_bytes);
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
     if (sent_offset_ > synced_offset_ && batch.end_offset > synced_offset_ + window_bytes) break;

@@ -19,7 +19,8 @@ struct Hello {
   std::uint64_t magic = kWireMagic;
   std::uint64_t version = kWireVersion;
   NodeId node_id;
-  std::array<std::byte, 22> nonce{};
+  std::array<std::byte, 21> nonce{};
+  std::uint8_t is_data_link = 0;  ///< The connector opens a DataLink.
   /// The connector expects no particular node, so whoever listens on the address may have forwarded the connection.
   std::uint8_t is_by_address = 0;
   std::uint8_t refuses_shared_memory = 0;

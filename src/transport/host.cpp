@@ -41,7 +41,8 @@ class Host::Implementation {
                                           {},
                                           options.uses_unix_sockets,
                                           &executor.get_monitor(),
-                                          options.advertised_address})),
+                                          options.advertised_address,
+                                          count_link_threads(options.worker_count)})),
         rerouting_network(loop, process, *network),
         signals(loop.get_io_context()) {
     executor.set_processors(setup.pinned_processors);
@@ -93,7 +94,9 @@ HostOutcome Host::run() {
                                                  1e9 * link.cpu_seconds_per_byte, link.bytes_per_second / 1e6));
   HostOutcome outcome = implementation_->process.get_outcome();
   outcome.has_abandoned_threads = has_abandoned_threads();
-  if (!outcome.is_restart) implementation_->network->shut_down(kFlushTimeout);
+  if (outcome.is_restart) return outcome;
+  implementation_->rerouting_network.close_data_links();
+  implementation_->network->shut_down(kFlushTimeout);
   return outcome;
 }
 

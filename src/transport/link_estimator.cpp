@@ -42,11 +42,18 @@ void LinkEstimator::add_traffic(Variable variable, double amount) {
   if (workers_ != nullptr && workers_->are_all_workers_awake()) window_[variable] += amount;
 }
 
-void LinkEstimator::record_message() { add_traffic(kMessages, 1); }
+void LinkEstimator::record_message() {
+  const std::lock_guard guard(mutex_);
+  add_traffic(kMessages, 1);
+}
 
-void LinkEstimator::record_read(std::size_t size_bytes) { add_traffic(kBytes, static_cast<double>(size_bytes)); }
+void LinkEstimator::record_read(std::size_t size_bytes) {
+  const std::lock_guard guard(mutex_);
+  add_traffic(kBytes, static_cast<double>(size_bytes));
+}
 
 void LinkEstimator::record_write(std::size_t size_bytes, Duration elapsed) {
+  const std::lock_guard guard(mutex_);
   written_bytes_ += size_bytes;
   add_traffic(kBytes, static_cast<double>(size_bytes));
   if (size_bytes <= kMaxSmallWriteBytes) {
@@ -58,6 +65,7 @@ void LinkEstimator::record_write(std::size_t size_bytes, Duration elapsed) {
 }
 
 void LinkEstimator::update_backlog(Backlog& backlog, std::size_t size_bytes, bool has_output, TimePoint now) {
+  const std::lock_guard guard(mutex_);
   if (backlog.written_bytes == 0) backlog = {now, written_bytes_};
   backlog.written_bytes += size_bytes;
   const bool is_complete = backlog.written_bytes >= kThroughputSampleBytes && now > backlog.start_time;
@@ -70,10 +78,12 @@ void LinkEstimator::update_backlog(Backlog& backlog, std::size_t size_bytes, boo
 }
 
 void LinkEstimator::record_round_trip(Duration round_trip) {
+  const std::lock_guard guard(mutex_);
   update_average(round_trip_seconds_, to_seconds(round_trip));
 }
 
 bool LinkEstimator::advance_window(TimePoint now) {
+  const std::lock_guard guard(mutex_);
   if (window_start_time_ && now - *window_start_time_ < kMinWindow) return false;
   const std::optional<TimePoint> start_time = std::exchange(window_start_time_, now);
   const WorkerTimes times = workers_ == nullptr ? WorkerTimes{} : workers_->measure_worker_times();
@@ -120,6 +130,7 @@ LinkEstimator::Vector LinkEstimator::fit_costs(double max_background_fraction, d
 }
 
 LinkEstimate LinkEstimator::get_estimate() const {
+  const std::lock_guard guard(mutex_);
   Vector costs = fit_costs(1, kMaxCostRatio);
   costs[kMessages] = std::max(costs[kMessages], fit_costs(kSteadyBackgroundFraction, kMaxSteadyCostRatio)[kMessages]);
   // A busy receiver lowers a sample, so the highest one is nearest to the bandwidth.
@@ -128,7 +139,8 @@ LinkEstimate LinkEstimator::get_estimate() const {
   return {.round_trip = from_seconds(round_trip_seconds_ + 2 * costs[kMessages]),
           .message_cpu_time = from_seconds(costs[kMessages]),
           .bytes_per_second = std::min(throughput, 1 / costs[kBytes]),
-          .cpu_seconds_per_byte = costs[kBytes]};
+          .cpu_seconds_per_byte = costs[kBytes],
+          .bulk_bytes_per_second = std::min(throughput, std::max<double>(link_thread_count_, 1) / costs[kBytes])};
 }
 
 }  // namespace nudge

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <mutex>
 #include <optional>
 
 #include "platform/network.h"
@@ -12,7 +13,7 @@ namespace nudge {
 
 /// Most of a message's cost is outside its system call: interrupts, tunnels, the hypervisor and wake-ups. So this class
 /// regresses the time that busy workers lose, in short windows, on the messages and bytes of each window. The timed
-/// system calls give only the prior and the bounds. Used on the event loop. See journal/link-costs.md.
+/// system calls give only the prior and the bounds. Thread-safe. See journal/link-costs.md.
 class LinkEstimator {
  public:
   /// One link's progress since its queue was last empty.
@@ -23,7 +24,8 @@ class LinkEstimator {
   };
 
   /// Without `workers`, the costs stay at their prior.
-  explicit LinkEstimator(const WorkerMonitor* workers = nullptr) : workers_(workers) {}
+  explicit LinkEstimator(const WorkerMonitor* workers = nullptr, std::size_t link_thread_count = 0)
+      : workers_(workers), link_thread_count_(link_thread_count) {}
 
   /// Messages left for one peer, or arrived from it, together.
   void record_message();
@@ -48,6 +50,8 @@ class LinkEstimator {
   [[nodiscard]] Vector fit_costs(double max_background_fraction, double max_cost_ratio) const;
 
   const WorkerMonitor* workers_;
+  std::size_t link_thread_count_;
+  mutable std::mutex mutex_;  ///< The link threads record their traffic too.
   std::optional<TimePoint> window_start_time_;
   WorkerTimes window_start_worker_times_;
   Vector window_{};

@@ -37,6 +37,8 @@ class PeerStream {
     std::uint64_t sequence = 0;
     Message message;
     bool is_on_direct_link = false;
+    /// When it took a DataLink, which counts as the direct link while it is open.
+    std::optional<TimePoint> data_link_time;
     bool has_outlasted_reset = false;
     std::uint8_t relay_count = 0;
     TimePoint loss_time = TimePoint::min();  ///< From then on, a relayed copy counts as lost.

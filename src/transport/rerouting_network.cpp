@@ -138,8 +138,42 @@ std::vector<NodeId> ReroutingNetwork::get_neighbors() const {
 }
 
 void ReroutingNetwork::send_directly(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
+  if (retained.lane != Lane::kBulk) return send_on_main_link(id, peer, retained);
+  const TimePoint now = clock_.get_time();
+  DataLink* link = peer.data_links.select_link(links_, id, get_size_bytes(retained.message.payload), now);
+  if (link == nullptr) return send_on_main_link(id, peer, retained);
+  retained.is_on_direct_link = true;
+  retained.data_link_time = now;
+  link->send_message(retained.message.type, peer.stream.encode_message(&retained));
+}
+
+void ReroutingNetwork::send_on_main_link(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
   retained.is_on_direct_link = peer.is_connect_pending = true;
+  retained.data_link_time.reset();
   links_.send(id, retained.lane, retained.message.type, peer.stream.encode_message(&retained));
+}
+
+void ReroutingNetwork::resend_data_link_messages(NodeId id, Peer& peer) {
+  for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
+    if (!std::exchange(retained.data_link_time, std::nullopt)) continue;
+    retained.is_on_direct_link = false;
+    if (!peer.is_relayed(retained.lane)) send_on_main_link(id, peer, retained);
+  }
+}
+
+void ReroutingNetwork::close_data_links() {
+  for (auto& [id, peer] : peers_) {
+    peer.data_links.close_links();
+    resend_data_link_messages(id, peer);
+  }
+}
+
+void ReroutingNetwork::check_data_links(NodeId id, Peer& peer) {
+  const TimePoint now = clock_.get_time();
+  TimePoint oldest_send_time = now;
+  for (const PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
+    oldest_send_time = std::min(oldest_send_time, retained.data_link_time.value_or(now));
+  if (!peer.data_links.check_links(oldest_send_time, now)) resend_data_link_messages(id, peer);
 }
 
 void ReroutingNetwork::relay_message(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
@@ -318,8 +352,10 @@ void ReroutingNetwork::on_link_failure(NodeId id, const Address& address, LinkFa
     Peer& peer = get_peer(id);
     const TimePoint now = clock_.get_time();
     peer.forget_link();
-    for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
+    for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
       retained.is_on_direct_link = false;
+      retained.data_link_time.reset();
+    }
     if (failure == LinkFailure::kTimeout) {
       if (!peer.relay_state) peer.relay_state = RelayState{};
       if (now - peer.relay_state->silence_start_time.value_or(now) < kMaxHiddenSilence) return;
@@ -339,6 +375,7 @@ void ReroutingNetwork::check_peers() {
   for (auto& [id, peer] : peers_) {
     if (std::exchange(peer.is_used, false)) peer.use_time = now;
     check_link_progress(id, peer);
+    check_data_links(id, peer);
     choose_path(id, peer, std::ranges::count(stalled_ids, id) > 0);
     if (peer.stream.is_acknowledgement_due(now))
       send_signal(id, peer, kAcknowledgementType, peer.relay_state.has_value());

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "transport/data_link_group.h"
 #include "transport/peer_stream.h"
 #include "transport/relay_router.h"
 
@@ -12,6 +13,7 @@ namespace nudge {
 /// Wraps the platform's links. A message to a member takes the direct link and is retained until it is acknowledged.
 /// If that link makes no progress, probes search for a path through other members, and the messages follow on it.
 /// So a member counts as stalled or failed only if no path reaches it. Other peers get the links' own behavior.
+/// Large messages of the bulk lane take data links in turn, and their numbers restore the order.
 /// See journal/rerouting.md.
 class ReroutingNetwork final : public Network, private NetworkHandler {
  public:
@@ -25,6 +27,8 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   void disconnect_address(const Address& address) override { links_.disconnect_address(address); }
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
   void probe_link(NodeId id) override;
+  /// Before the links shut down: queues on them what the data links may not have delivered.
+  void close_data_links();
 
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override { return links_.get_queued_bytes(peer); }
@@ -54,6 +58,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   };
   struct Peer {
     PeerStream stream;
+    DataLinkGroup data_links;
     bool is_used = false;  ///< Since the last check.
     TimePoint use_time;
     std::optional<RelayState> relay_state;
@@ -73,6 +78,7 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
       is_connect_pending = is_link_reply_overdue = false;
       unacknowledged_check_count = 0;
       link_probe_check_count.reset();
+      data_links.close_links();
     }
   };
 
@@ -84,6 +90,9 @@ class ReroutingNetwork final : public Network, private NetworkHandler {
   Peer& get_peer(NodeId id);
   [[nodiscard]] std::vector<NodeId> get_neighbors() const;
   void send_directly(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained);
+  void send_on_main_link(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained);
+  void resend_data_link_messages(NodeId id, Peer& peer);
+  void check_data_links(NodeId id, Peer& peer);
   void relay_message(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained);
   void send_signal(NodeId id, Peer& peer, MessageType type, bool is_relayed, bool is_retry = false);
   void use_direct_link(NodeId id, Peer& peer);

@@ -59,9 +59,9 @@ class ReroutingTest : public testing::Test {
  protected:
   static constexpr std::size_t kMemberCount = 24;
 
-  explicit ReroutingTest(const HardwareProfile& profile = {}) : simulator({.profile = profile}) {
+  explicit ReroutingTest(const HardwareProfile& profile = {}, const MachineOptions& options = {}) : simulator({.profile = profile}) {
     for (std::size_t index = 0; index < kMemberCount; ++index) {
-      Machine& machine = simulator.add_machine();
+      Machine& machine = simulator.add_machine(options);
       machine.start([this](const Platform& platform) { return std::make_shared<CountingMember>(platform, addresses); });
       addresses[machine.get_program<CountingMember>()->get_id()] = machine.get_address();
       machines.push_back(&machine);
@@ -307,6 +307,65 @@ TEST_F(ReroutingTest, SurvivesMalformedHeaders) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 5000; ++round)
     links.handler->on_message(NodeId{6}, kTestRelayType, {mutate_bytes(relayed, random)});
+}
+
+/// Member 0 has open data links to member 1.
+class DataLinkTest : public ReroutingTest {
+ protected:
+  DataLinkTest() : ReroutingTest({}, {.worker_count = 16}) {
+    send_burst();
+    simulator.run_for(1s);
+  }
+  /// The small messages take the main link.
+  void send_burst() {
+    for (std::size_t index = 0; index < 20; ++index)
+      get_member(0).send_message(get_member(1), Lane::kBulk, index % 3 == 0 ? 100 : 100'000);
+  }
+  [[nodiscard]] bool wait_for_delivery(Duration timeout) {
+    return simulator.run_until([&] { return has_delivered(0, 1); }, timeout);
+  }
+};
+
+TEST_F(DataLinkTest, KeepsTheOrderOfMessagesThatOvertakeEachOther) {
+  for (int round = 0; round < 10; ++round) {
+    send_burst();
+    EXPECT_TRUE(wait_for_delivery(50ms));
+  }
+  expect_no_failure();
+}
+
+TEST_F(DataLinkTest, RepeatsTheMessagesOfAFailedLinkOnTheMainLink) {
+  send_burst();
+  get_links(0).break_data_links(/*is_silent=*/false);
+  EXPECT_FALSE(wait_for_delivery(10us));
+  EXPECT_TRUE(wait_for_delivery(200ms));
+  expect_no_failure();
+}
+
+TEST_F(DataLinkTest, AbandonsALinkThatLosesMessagesSilentlyAndOpensNewOnesLater) {
+  for (int round = 0; round < 2; ++round) {
+    get_links(0).break_data_links(/*is_silent=*/true);
+    send_burst();
+    EXPECT_FALSE(wait_for_delivery(1s));
+    EXPECT_TRUE(wait_for_delivery(6s));
+    simulator.run_for(20s);
+    send_burst();
+    EXPECT_TRUE(wait_for_delivery(50ms));
+    simulator.run_for(1s);
+  }
+  expect_no_failure();
+}
+
+TEST_F(DataLinkTest, SurvivesResetsAndBlocksOfAllLinksToThePeer) {
+  send_burst();
+  get_links(0).reset_links(machines[1]->get_index());
+  EXPECT_TRUE(wait_for_delivery(200ms));
+  simulator.run_for(20s);
+  send_burst();
+  block_link(0, 1);
+  send_burst();
+  EXPECT_TRUE(wait_for_delivery(2s));
+  expect_no_failure();
 }
 
 }  // namespace

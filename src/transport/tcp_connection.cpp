@@ -131,12 +131,24 @@ void TcpConnection::start_as_acceptor(StreamSocket socket) {
   send_hello();
 }
 
+void TcpConnection::take_session(TcpConnection& accepted) {
+  const StreamSocket::protocol_type protocol = accepted.socket_.local_endpoint().protocol();
+  const int descriptor = accepted.socket_.release();
+  // After an error the first read fails, which closes the link.
+  if (std::error_code error; socket_.assign(protocol, descriptor, error), error) ::close(descriptor);
+  is_private_ = accepted.is_private_;
+  own_hello_ = accepted.own_hello_;
+  peer_hello_ = accepted.peer_hello_;
+  secrets_ = accepted.secrets_;
+}
+
 void TcpConnection::send_hello() {
   is_connecting_ = false;
   is_private_ = is_private_socket(socket_);
   is_private_ ? configure_unix_socket(socket_.native_handle()) : configure_tcp_socket(socket_.native_handle());
   own_hello_ = create_hello(context_.self);
   own_hello_.is_by_address = is_connector_ && expected_peer_ == NodeId{} ? 1 : 0;
+  own_hello_.is_data_link = context_.opens_data_links ? 1 : 0;
   own_hello_.refuses_shared_memory = context_.refuses_shared_memory ? 1 : 0;
   asio::async_write(socket_, asio::buffer(&own_hello_, sizeof(Hello)), continue_with(&TcpConnection::receive_hello));
 }
@@ -170,7 +182,7 @@ void TcpConnection::receive_proof() {
 void TcpConnection::check_proof() {
   if (is_connector_) return are_proofs_equal(peer_proof_, secrets_.acceptor_proof) ? open_session() : refuse_peer();
   if (are_proofs_equal(peer_proof_, secrets_.connector_proof)) {
-    asio::async_write(socket_, asio::buffer(secrets_.acceptor_proof), continue_with(&TcpConnection::open_session));
+    asio::async_write(socket_, asio::buffer(secrets_.acceptor_proof), continue_with(&TcpConnection::finish_acceptance));
   } else {
     asio::async_write(socket_, asio::buffer(kRefusalProof), continue_with(&TcpConnection::refuse_peer));
   }
@@ -179,6 +191,8 @@ void TcpConnection::check_proof() {
 void TcpConnection::refuse_peer() {
   fail_link(LinkFailure::kRefused, "authentication failed: the peer has a different cluster secret");
 }
+
+void TcpConnection::finish_acceptance() { peer_hello_.is_data_link != 0 ? on_data_link() : open_session(); }
 
 void TcpConnection::open_session() {
   const auto select_key = [this](bool is_of_connector) -> std::optional<SessionKey> {

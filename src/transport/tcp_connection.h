@@ -20,20 +20,22 @@
 
 namespace nudge {
 
-/// What the connections of one network share.
+/// What the connections of one thread share.
 struct ConnectionContext {
   asio::io_context& io_context;
   NodeId self;
   std::string secret;
   LinkLimits limits;
   bool uses_unix_sockets = false;
-  LinkEstimator estimator;
+  LinkEstimator& estimator;
+  bool opens_data_links = false;
   bool refuses_shared_memory = false;  ///< After a failure to read a local link, as when its arena can't be mapped.
   std::vector<std::byte> read_buffer = std::vector<std::byte>(std::size_t{64} << 10U);
   HostResolver resolver{io_context};
 };
 
-/// Used on the event loop's thread only. The methods that make system calls, and all hooks, run without the node lock.
+/// Used on the thread of its context only. The methods that make system calls, and all hooks, run without the node
+/// lock.
 class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
  public:
   explicit TcpConnection(ConnectionContext& context);
@@ -42,6 +44,9 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   /// A nonzero `expected_peer` must be the incarnation that answers.
   void start_as_connector(const Address& address, NodeId expected_peer);
   void start_as_acceptor(StreamSocket socket);
+  /// Instead of a start: takes the socket and the keys of `accepted`, inside its on_data_link. Then call open_session.
+  void take_session(TcpConnection& accepted);
+  void open_session();
 
   /// Makes no system call. Not while closing.
   void enqueue_message(WireMessage message) { writer_.enqueue_message(std::move(message)); }
@@ -74,6 +79,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
 
  protected:
   virtual void on_open(NodeId peer) = 0;
+  /// Replaces on_open if the peer has opened a DataLink.
+  virtual void on_data_link() { abort(); }
   virtual void on_messages(std::vector<WireMessage>& messages) = 0;
   virtual void on_closed() = 0;
   virtual void on_failure(LinkFailure failure, const std::string& detail) = 0;
@@ -95,7 +102,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void receive_proof();
   void check_proof();
   void refuse_peer();
-  void open_session();
+  void finish_acceptance();
 
   void wait_for_input();
   void receive_frames();

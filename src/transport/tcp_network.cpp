@@ -8,6 +8,8 @@
 #include <list>
 
 #include "base/check.h"
+#include "platform/directory.h"
+#include "transport/link_thread.h"
 #include "transport/listener.h"
 #include "transport/tcp_connection.h"
 
@@ -49,6 +51,7 @@ class Link final : public TcpConnection {
 
  private:
   void on_open(NodeId peer_id) override;
+  void on_data_link() override;
   void on_messages(std::vector<WireMessage>& messages) override;
   void on_closed() override;
   void on_failure(LinkFailure failure, const std::string& detail) override;
@@ -66,8 +69,10 @@ class LinkTable final : public TcpNetwork {
  public:
   LinkTable(EventLoop& loop, const TcpNetworkOptions& options)
       : loop_(loop),
-        context_{loop.get_io_context(),         options.self, options.secret, options.limits, options.uses_unix_sockets,
-                 LinkEstimator(options.workers)},
+        link_thread_count_(options.link_thread_count),
+        estimator_(options.workers, link_thread_count_),
+        context_{loop.get_io_context(),     options.self, options.secret, options.limits,
+                 options.uses_unix_sockets, estimator_},
         check_timer_(loop.get_io_context()),
         estimate_(context_.estimator.get_estimate()) {
     if (!options.listen_address.empty()) start_listeners(options);
@@ -112,6 +117,15 @@ class LinkTable final : public TcpNetwork {
   void set_persistent_peers(const std::vector<NodeId>& peers) override {
     persistent_peers_ = peers;
     for (const NodeId peer : peers) open_link(peer);
+  }
+
+  [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer) override {
+    std::vector<std::unique_ptr<DataLink>> links;
+    const std::optional<Address> address = link_thread_count_ > 0 ? handler_->find_address(peer) : std::nullopt;
+    if (!address) return links;
+    start_link_threads();
+    for (LinkThread& thread : link_threads_) links.push_back(thread.open_link(peer, *address));
+    return links;
   }
 
   [[nodiscard]] bool is_connected(NodeId peer) const override {
@@ -171,6 +185,15 @@ class LinkTable final : public TcpNetwork {
     if (link.is_by_address()) limit_spare_links(peer);
   }
 
+  void handle_data_link(Link& link) {
+    const std::lock_guard guard(loop_.get_lock());
+    if (link.is_removed) return;
+    remove_unauthenticated_link(link);
+    remove_link(link);
+    start_link_threads();
+    if (!link_threads_.empty()) link_threads_[adopted_link_count_++ % link_threads_.size()].adopt_link(link);
+  }
+
   void handle_messages(Link& link, std::vector<WireMessage>& messages) {
     context_.estimator.record_message();
     const std::lock_guard guard(loop_.get_lock());
@@ -215,6 +238,17 @@ class LinkTable final : public TcpNetwork {
 
  private:
   // These methods are called under the node lock.
+
+  void start_link_threads() {
+    const auto deliver_message = [this](NodeId source, WireMessage message) {
+      handler_->on_message(source, message.type, std::move(message.payload));
+    };
+    // At a limit of threads or descriptors, the main links carry the messages.
+    capture_error([&] {
+      while (link_threads_.size() < std::max<std::size_t>(link_thread_count_, 1))
+        link_threads_.emplace_back(loop_, context_, deliver_message);
+    });
+  }
 
   Link& add_link() {
     const auto position = links_.insert(links_.end(), std::make_shared<Link>(*this, context_));
@@ -433,6 +467,8 @@ class LinkTable final : public TcpNetwork {
   }
 
   EventLoop& loop_;
+  std::size_t link_thread_count_;
+  LinkEstimator estimator_;
   ConnectionContext context_;
   std::list<Listener> listeners_;
   Address listen_address_;
@@ -450,9 +486,12 @@ class LinkTable final : public TcpNetwork {
   std::vector<LinkPointer> scheduled_links_;
   std::vector<NodeId> persistent_peers_;
   LinkEstimate estimate_;
+  std::deque<LinkThread> link_threads_;  ///< Started by the first data link.
+  std::size_t adopted_link_count_ = 0;
 };
 
 void Link::on_open(NodeId peer_id) { table_.handle_open(*this, peer_id); }
+void Link::on_data_link() { table_.handle_data_link(*this); }
 void Link::on_messages(std::vector<WireMessage>& messages) { table_.handle_messages(*this, messages); }
 void Link::on_closed() { table_.handle_closed(*this); }
 void Link::on_failure(LinkFailure failure, const std::string& detail) { table_.handle_failure(*this, failure, detail); }

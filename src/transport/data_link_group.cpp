@@ -1,0 +1,42 @@
+#include "transport/data_link_group.h"
+
+#include "transport/link_limits.h"
+#include "transport/peer_stream.h"
+
+namespace nudge {
+namespace {
+
+/// A smaller message costs the event loop less than waking two more threads.
+constexpr std::size_t kMinDataLinkMessageBytes = 64 << 10;
+/// A message that is unacknowledged for this long shows a stall, or a path that is too slow to need these links.
+constexpr Duration kDataLinkTimeout = kMaxAcknowledgementDelay + std::chrono::seconds(1);
+constexpr Duration kMinDataLinkRetryDelay = std::chrono::seconds(5);
+constexpr Duration kMaxDataLinkRetryDelay = std::chrono::minutes(10);
+
+}  // namespace
+
+DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, std::size_t size_bytes, TimePoint now) {
+  if (size_bytes < kMinDataLinkMessageBytes || now < retry_time_) return nullptr;
+  use_time_ = now;
+  if (links_.empty() && network.is_connected(peer)) links_ = network.open_data_links(peer);
+  if (links_.empty()) return nullptr;
+  DataLink& link = *links_[next_index_++ % links_.size()];
+  return link.get_state() == DataLink::State::kOpen ? &link : nullptr;
+}
+
+bool DataLinkGroup::check_links(TimePoint oldest_send_time, TimePoint now) {
+  if (links_.empty()) return true;
+  const auto has_failed = [](const auto& link) { return link->get_state() == DataLink::State::kFailed; };
+  if (now - oldest_send_time >= kDataLinkTimeout || std::ranges::any_of(links_, has_failed)) {
+    // Failures that are far apart do not add up.
+    if (retry_time_ < now - kMaxDataLinkRetryDelay) retry_delay_ = {};
+    retry_delay_ = std::clamp(2 * retry_delay_, kMinDataLinkRetryDelay, kMaxDataLinkRetryDelay);
+    retry_time_ = now + retry_delay_;
+  } else if (now - use_time_ < LinkLimits{}.idle_timeout) {
+    return true;
+  }
+  close_links();
+  return false;
+}
+
+}  // namespace nudge

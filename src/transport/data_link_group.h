@@ -1,0 +1,30 @@
+// The data links from this node to one member, and the rules for using them. See journal/link-threads.md.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "platform/network.h"
+
+namespace nudge {
+
+/// The links are only an optimization: until they are open, and after any trouble, messages take the main link.
+class DataLinkGroup {
+ public:
+  /// Returns the link for a message of the bulk lane, or null for the main link. Starts to open the links if they would
+  /// be used.
+  [[nodiscard]] DataLink* select_link(Network& network, NodeId peer, std::size_t size_bytes, TimePoint now);
+  /// Call periodically with the time at which the oldest unacknowledged message took one of the links, or with `now`.
+  /// Returns false if it has closed them, because they are idle, stalled or broken.
+  [[nodiscard]] bool check_links(TimePoint oldest_send_time, TimePoint now);
+  void close_links() { links_.clear(); }
+
+ private:
+  std::vector<std::unique_ptr<DataLink>> links_;
+  std::size_t next_index_ = 0;
+  TimePoint use_time_;
+  TimePoint retry_time_ = TimePoint::min();
+  Duration retry_delay_{};
+};
+
+}  // namespace nudge

@@ -1,0 +1,94 @@
+// Data links on real sockets, over TCP and over shared memory.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <numeric>
+#include <optional>
+
+#include "transport/testing/test_endpoint.h"
+
+namespace nudge {
+namespace {
+
+class LinkThreadTest : public testing::TestWithParam<bool> {
+ protected:
+  static TcpNetworkOptions create_endpoint_options(std::uint64_t id, std::size_t link_thread_count, const char* secret = "secret") {
+    return {.self = NodeId{id}, .listen_address = "127.0.0.1:0", .secret = secret,
+            .limits = {.check_interval = std::chrono::milliseconds(5)}, .uses_unix_sockets = GetParam(), .link_thread_count = link_thread_count};
+  }
+  static Buffer create_numbered_payload(MessageType number) {
+    Buffer buffer = Buffer::allocate(8 * (1 + number * std::size_t{4099}));
+    std::ranges::fill(buffer.get_mutable_bytes(), static_cast<std::byte>(number));
+    return buffer;
+  }
+  void open_links(const TestEndpoint& receiver) {
+    sender.add_peer(receiver);
+    links = sender.run_locked([&] { return sender.network->open_data_links(receiver.id); });
+    ASSERT_EQ(links.size(), 3);
+  }
+  [[nodiscard]] bool wait_for_state(DataLink::State state) {
+    return sender.wait_until([&] { return std::ranges::all_of(links, [&](const auto& link) { return link->get_state() == state; }); });
+  }
+
+  TestEndpoint sender{create_endpoint_options(1, 3)};
+  std::vector<std::unique_ptr<DataLink>> links;
+};
+
+TEST_P(LinkThreadTest, DeliversToAPeerWithAnyNumberOfThreads) {
+  constexpr MessageType kMessageCount = 60;
+  for (const std::size_t thread_count : {0, 2}) {
+    TestEndpoint receiver(create_endpoint_options(2 + thread_count, thread_count));
+    open_links(receiver);
+    ASSERT_TRUE(wait_for_state(DataLink::State::kOpen));
+    for (MessageType number = 0; number < kMessageCount; ++number)
+      sender.run_locked([&] { links[number % links.size()]->send_message(number, {create_numbered_payload(number)}); });
+    ASSERT_TRUE(receiver.wait_for_messages(kMessageCount));
+    std::set<MessageType> numbers;
+    for (const TestEndpoint::Message& message : receiver.run_locked([&] { return receiver.messages; })) {
+      EXPECT_EQ(message.source, sender.id);
+      EXPECT_TRUE(message.payload == create_numbered_payload(message.type));
+      numbers.insert(message.type);
+    }
+    EXPECT_EQ(numbers.size(), kMessageCount);
+    receiver.run_locked([&] { EXPECT_EQ(receiver.network->get_peer_count(), 0); });
+  }
+}
+
+TEST_P(LinkThreadTest, FailsWithoutAReportIfThePeerEndsOrHasAnotherSecret) {
+  std::optional<TestEndpoint> receiver(std::in_place, create_endpoint_options(2, 1));
+  open_links(*receiver);
+  ASSERT_TRUE(wait_for_state(DataLink::State::kOpen));
+  receiver.reset();
+  EXPECT_TRUE(wait_for_state(DataLink::State::kFailed));
+  sender.run_locked([&] { links.front()->send_message(1, {create_numbered_payload(1)}); });
+
+  receiver.emplace(create_endpoint_options(3, 1, "another secret"));
+  open_links(*receiver);
+  EXPECT_TRUE(wait_for_state(DataLink::State::kFailed));
+  sender.run_locked([&] { EXPECT_THAT(sender.failures, testing::IsEmpty()); });
+}
+
+TEST_P(LinkThreadTest, DestroyingALinkClosesBothEndsAndKeepsTheMainLink) {
+  const auto count_open_files = [] { return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")); };
+  TestEndpoint receiver(create_endpoint_options(2, 1));
+  sender.add_peer(receiver);
+  sender.send(receiver.id, Lane::kControl, 0);
+  ASSERT_TRUE(receiver.wait_for_messages(1));
+  open_links(receiver);
+  ASSERT_TRUE(wait_for_state(DataLink::State::kOpen));
+  for (const auto& link : links) sender.run_locked([&] { link->send_message(0, {create_numbered_payload(0)}); });
+  ASSERT_TRUE(receiver.wait_for_messages(1 + links.size()));
+  const std::ptrdiff_t expected_count = count_open_files() - 2 * std::ssize(links);
+  sender.run_locked([&] { links.clear(); });
+  EXPECT_TRUE(sender.wait_until([&] { return count_open_files() == expected_count; }));
+  receiver.run_locked([&] {
+    EXPECT_TRUE(receiver.network->is_connected(sender.id));
+    EXPECT_THAT(receiver.failures, testing::IsEmpty());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, LinkThreadTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "SharedMemory" : "Tcp"; });
+
+}  // namespace
+}  // namespace nudge
