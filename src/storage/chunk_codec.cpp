@@ -10,6 +10,8 @@
 #include <mutex>
 #include <numeric>
 
+#include "storage/bit_packing.h"
+
 namespace nudge {
 namespace {
 
@@ -25,19 +27,22 @@ using ChunkWords = std::array<std::uint64_t, kChunkWordCount>;
 /// Follows the checksum.
 struct FrameHeader {
   std::uint16_t last_content_offset;
-  std::uint8_t difference_order;
+  std::uint8_t difference_order;  ///< With kPackedFrameBit.
   std::uint8_t zstd_plane_mask;
   ChunkLayout layout;
-  std::array<std::uint16_t, kBytePlaneCount> plane_bytes;  ///< A plane of its full size is not compressed.
 };
+/// Follows the header unless the frame is packed. A plane of its full size is not compressed.
+using PlaneSizes = std::array<std::uint16_t, kBytePlaneCount>;
+constexpr std::uint8_t kPackedFrameBit = 0x80;
 static_assert(std::has_unique_object_representations_v<FrameHeader>);
 constexpr std::size_t kFrameChecksumBytes = sizeof(std::uint64_t);
-constexpr std::size_t kFirstPlaneOffset = kFrameChecksumBytes + sizeof(FrameHeader);
+constexpr std::size_t kFrameBodyOffset = kFrameChecksumBytes + sizeof(FrameHeader);
 
 struct CodecWorkspace {
   alignas(64) ChunkWords words;
   alignas(64) std::array<char, kChunkSizeBytes> planes;
-  std::array<char, kFirstPlaneOffset + 2 * kChunkSizeBytes> frame;
+  std::array<char, 2 * kChunkSizeBytes> frame;
+  static_assert(kFrameBodyOffset + compute_packing_capacity(kChunkWordCount) <= sizeof frame);
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor{ZSTD_createCCtx(), ZSTD_freeCCtx};
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
@@ -171,25 +176,53 @@ bool decompress_plane(bool is_zstd, ConstBytes stored, std::span<char> plane, Co
          plane.size();
 }
 
-/// The result lies in `workspace`. It is empty unless it has `hash`.
-ConstBytes decode_frame(ConstBytes frame, const Hash128& hash, CodecWorkspace& workspace) {
-  if (frame.size() < kFirstPlaneOffset) return {};
-  const auto header = load_value<FrameHeader>(&frame[kFrameChecksumBytes]);
-  if (header.difference_order > kMaxDifferenceOrder) return {};
-  const std::size_t content_bytes = header.last_content_offset + 1;
-  const std::span words(workspace.words.data(), count_padded_words(content_bytes));
-  ConstBytes rest = frame.subspan(kFirstPlaneOffset);
+/// Returns the size of the frame's body, which it writes to `output`.
+std::size_t encode_planes(std::span<const std::uint64_t> words, const ChunkEncoding& encoding, FrameHeader& header,
+                          char* output, CodecWorkspace& workspace) {
+  split_planes(words.data(), words.size(), encoding.difference_order > 0, workspace.planes.data());
+  PlaneSizes plane_sizes{};
+  std::size_t size_bytes = sizeof plane_sizes;
   for (std::size_t index = 0; index < kBytePlaneCount; ++index) {
-    const std::size_t size_bytes = header.plane_bytes[index];
+    const PlaneCodec codec = encoding.codecs[index];
+    if (codec == PlaneCodec::kZstd) header.zstd_plane_mask |= 1U << index;
+    plane_sizes[index] = static_cast<std::uint16_t>(
+        compress_plane(codec, {&workspace.planes[index * words.size()], words.size()}, output + size_bytes, workspace));
+    size_bytes += plane_sizes[index];
+  }
+  store_value(output, plane_sizes);
+  return size_bytes;
+}
+
+bool decode_planes(ConstBytes body, const FrameHeader& header, std::span<std::uint64_t> words,
+                   CodecWorkspace& workspace) {
+  if (body.size() < sizeof(PlaneSizes)) return false;
+  const auto plane_sizes = load_value<PlaneSizes>(body.data());
+  ConstBytes rest = body.subspan(sizeof plane_sizes);
+  for (std::size_t index = 0; index < kBytePlaneCount; ++index) {
+    const std::size_t size_bytes = plane_sizes[index];
     if (size_bytes > rest.size() ||
         !decompress_plane((header.zstd_plane_mask >> index & 1U) != 0, rest.first(size_bytes),
                           {&workspace.planes[index * words.size()], words.size()}, workspace)) {
-      return {};
+      return false;
     }
     rest = rest.subspan(size_bytes);
   }
   join_planes(workspace.planes.data(), words.size(), header.difference_order > 0, words.data());
-  sum_differences(words, header.layout, header.difference_order);
+  return true;
+}
+
+/// The result lies in `workspace`. It is empty unless it has `hash`.
+ConstBytes decode_frame(ConstBytes frame, const Hash128& hash, CodecWorkspace& workspace) {
+  if (frame.size() < kFrameBodyOffset) return {};
+  const auto header = load_value<FrameHeader>(&frame[kFrameChecksumBytes]);
+  const auto order = static_cast<std::uint8_t>(header.difference_order & ~kPackedFrameBit);
+  if (order > kMaxDifferenceOrder) return {};
+  const std::size_t content_bytes = header.last_content_offset + 1;
+  const std::span words(workspace.words.data(), count_padded_words(content_bytes));
+  const ConstBytes body = frame.subspan(kFrameBodyOffset);
+  if (!(is_frame_packed(frame) ? unpack_words(body, order > 0, words) : decode_planes(body, header, words, workspace)))
+    return {};
+  sum_differences(words, header.layout, order);
   const ConstBytes content = std::as_bytes(words).first(content_bytes);
   return hash_bytes(content) == hash ? content : ConstBytes();
 }
@@ -215,29 +248,30 @@ Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncodi
   std::ranges::fill(words.last(kGroupWordCount), 0);
   std::memcpy(words.data(), content.data(), content.size());
   compute_differences(words, layout, encoding.difference_order);
-  split_planes(words.data(), words.size(), encoding.difference_order > 0, workspace.planes.data());
 
   FrameHeader header{static_cast<std::uint16_t>(content.size() - 1), encoding.difference_order, 0, layout};
-  std::size_t size_bytes = kFirstPlaneOffset;
-  for (std::size_t index = 0; index < kBytePlaneCount; ++index) {
-    const PlaneCodec codec = encoding.codecs[index];
-    if (codec == PlaneCodec::kZstd) header.zstd_plane_mask |= 1U << index;
-    header.plane_bytes[index] = static_cast<std::uint16_t>(compress_plane(
-        codec, {&workspace.planes[index * words.size()], words.size()}, &workspace.frame[size_bytes], workspace));
-    size_bytes += header.plane_bytes[index];
-  }
-  const ConstBytes frame = std::as_bytes(std::span(workspace.frame)).first(size_bytes);
+  if (encoding.is_packed) header.difference_order |= kPackedFrameBit;
+  char* const body = &workspace.frame[kFrameBodyOffset];
+  const std::size_t body_bytes =
+      encoding.is_packed ? pack_words(words, encoding.difference_order > 0, reinterpret_cast<std::byte*>(body))
+                         : encode_planes(words, encoding, header, body, workspace);
+  const ConstBytes frame = std::as_bytes(std::span(workspace.frame)).first(kFrameBodyOffset + body_bytes);
   store_value(&workspace.frame[kFrameChecksumBytes], header);
   store_value(workspace.frame.data(), compute_frame_checksum(frame, hash));
   return decode_frame(frame, hash, workspace).empty() ? Buffer() : Buffer::copy_from(frame);
 }
 
 std::array<std::uint16_t, kBytePlaneCount> get_plane_sizes(ConstBytes frame) {
-  return load_value<FrameHeader>(&frame[kFrameChecksumBytes]).plane_bytes;
+  return load_value<PlaneSizes>(&frame[kFrameBodyOffset]);
+}
+
+bool is_frame_packed(ConstBytes frame) {
+  return frame.size() >= kFrameBodyOffset &&
+         (load_value<FrameHeader>(&frame[kFrameChecksumBytes]).difference_order & kPackedFrameBit) != 0;
 }
 
 bool is_frame_intact(ConstBytes frame, const Hash128& hash) {
-  return frame.size() >= kFirstPlaneOffset &&
+  return frame.size() >= kFrameBodyOffset &&
          load_value<std::uint64_t>(frame.data()) == compute_frame_checksum(frame, hash);
 }
 

@@ -16,6 +16,7 @@ enum class PlaneCodec : std::uint8_t { kNone, kLz4, kZstd };
 struct ChunkEncoding {
   std::uint8_t difference_order = 0;  ///< Along each axis.
   std::array<PlaneCodec, kBytePlaneCount> codecs{};
+  bool is_packed = false;  ///< By pack_words, instead of byte planes with `codecs`.
 };
 
 /// Uses `codec` for every byte plane.
@@ -26,8 +27,9 @@ struct ChunkEncoding {
 /// failed.
 [[nodiscard]] Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncoding& encoding,
                                     const ChunkLayout& layout = {});
-/// The stored size of each byte plane of a result of compress_chunk.
+/// The stored size of each byte plane of a result of compress_chunk that is not packed.
 [[nodiscard]] std::array<std::uint16_t, kBytePlaneCount> get_plane_sizes(ConstBytes frame);
+[[nodiscard]] bool is_frame_packed(ConstBytes frame);
 /// Checks the frame's checksum, which also binds it to the `hash` of its content.
 [[nodiscard]] bool is_frame_intact(ConstBytes frame, const Hash128& hash);
 /// Returns no bytes unless the content has `hash`.

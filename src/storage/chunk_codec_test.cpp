@@ -34,9 +34,11 @@ TEST(ChunkCodec, RestoresEverySizeWithAnyLayout) {
       for (const ChunkLayout& layout : {ChunkLayout{}, {1, 1}, {3, 17, 11}, {0, 5}, {17, 65535, 60000}, kCubeLayout}) {
         const Buffer content = cubes.slice(0, size_bytes);
         const Hash128 hash = hash_bytes(content.get_bytes());
-        const Buffer frame = compress_chunk(content.get_bytes(), hash, create_mixed_encoding(order), layout);
-        EXPECT_TRUE(is_frame_intact(frame.get_bytes(), hash));
-        EXPECT_EQ(decompress_chunk(frame.get_bytes(), hash), content);
+        for (const ChunkEncoding& encoding : {create_mixed_encoding(order), ChunkEncoding{order, {}, true}}) {
+          const Buffer frame = compress_chunk(content.get_bytes(), hash, encoding, layout);
+          EXPECT_TRUE(is_frame_intact(frame.get_bytes(), hash));
+          EXPECT_EQ(decompress_chunk(frame.get_bytes(), hash), content);
+        }
       }
     }
   }
@@ -60,8 +62,9 @@ TEST(ChunkCodec, FuzzedFrameNeverYieldsWrongBytes) {
   const Buffer content = create_smooth_cubes().slice(0, 2048);
   const Hash128 hash = hash_bytes(content.get_bytes());
   std::mt19937_64 random(3);
-  for (const PlaneCodec codec : {PlaneCodec::kLz4, PlaneCodec::kZstd}) {
-    const Buffer frame = compress_chunk(content.get_bytes(), hash, create_uniform_encoding(2, codec), kCubeLayout);
+  for (const ChunkEncoding& encoding : {create_uniform_encoding(2, PlaneCodec::kLz4),
+                                        create_uniform_encoding(2, PlaneCodec::kZstd), ChunkEncoding{2, {}, true}}) {
+    const Buffer frame = compress_chunk(content.get_bytes(), hash, encoding, kCubeLayout);
     EXPECT_FALSE(is_frame_intact(frame.get_bytes(), hash_bytes({})));
     for (int trial = 0; trial < 5000; ++trial) {
       const Buffer mutant =

@@ -2,29 +2,28 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <utility>
+
+#include "storage/word_vector.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::size_t kAxisCount = 3;
-constexpr std::size_t kVectorWordCount = 2;
 
-using WordVector [[gnu::vector_size(kVectorWordCount * sizeof(std::uint64_t))]] = std::uint64_t;
-
-/// Subtracts from the `Value` at `word`, or adds to it, its extrapolation from the `Order` previous layers.
-template <int Order, bool IsInverse, typename Value>
+/// Subtracts from the word or the vector at `word`, or adds to it, its extrapolation from the `Order` previous layers.
+template <int Order, bool IsInverse, bool IsVector>
 [[gnu::always_inline]] inline void apply_prediction(std::uint64_t* word, std::size_t stride) {
-  const auto load_layer = [&](std::size_t distance) {
-    Value value;
-    std::memcpy(&value, word - distance * stride, sizeof value);
-    return value;
-  };
-  Value prediction = load_layer(1);
-  if constexpr (Order == 2) prediction += prediction - load_layer(2);
-  const Value result = IsInverse ? load_layer(0) + prediction : load_layer(0) - prediction;
-  std::memcpy(word, &result, sizeof result);
+  const std::uint64_t* const previous = word - stride;
+  const std::uint64_t* const earlier = word - Order * stride;
+  if constexpr (IsVector) {
+    WordVector prediction = reinterpret_cast<const StoredVector*>(previous)->words;
+    if constexpr (Order == 2) prediction += prediction - reinterpret_cast<const StoredVector*>(earlier)->words;
+    reinterpret_cast<StoredVector*>(word)->words += IsInverse ? prediction : -prediction;
+  } else {
+    const std::uint64_t prediction = Order == 2 ? 2 * *previous - *earlier : *previous;
+    *word += IsInverse ? prediction : -prediction;
+  }
 }
 
 /// Descends, so that each prediction reads unchanged words.
@@ -33,17 +32,18 @@ template <int Order>
                                                         std::size_t stride) {
 #pragma GCC unroll 4
   for (std::size_t count = (end - begin) / kVectorWordCount; count > 0; --count)
-    apply_prediction<Order, false, WordVector>(end -= kVectorWordCount, stride);
-  while (end > begin) apply_prediction<Order, false, std::uint64_t>(--end, stride);
+    apply_prediction<Order, false, true>(end -= kVectorWordCount, stride);
+  while (end > begin) apply_prediction<Order, false, false>(--end, stride);
 }
 
-/// Ascends, so that each prediction reads restored words. `stride` is at least kVectorWordCount.
+/// Ascends, so that each prediction reads restored words.
 template <int Order>
 [[gnu::always_inline]] inline void add_predictions(std::uint64_t* begin, const std::uint64_t* end, std::size_t stride) {
+  const std::size_t vector_count = stride < kVectorWordCount ? 0 : (end - begin) / kVectorWordCount;
 #pragma GCC unroll 4
-  for (std::size_t count = (end - begin) / kVectorWordCount; count > 0; --count, begin += kVectorWordCount)
-    apply_prediction<Order, true, WordVector>(begin, stride);
-  while (begin < end) apply_prediction<Order, true, std::uint64_t>(begin++, stride);
+  for (std::size_t count = vector_count; count > 0; --count, begin += kVectorWordCount)
+    apply_prediction<Order, true, true>(begin, stride);
+  while (begin < end) apply_prediction<Order, true, false>(begin++, stride);
 }
 
 /// The inverse at a stride of 1, where each word depends on its neighbor.
@@ -78,7 +78,7 @@ template <int Order, bool IsInverse>
 
 /// No difference crosses the end of an axis, where the values jump.
 template <int Order, bool IsInverse>
-void transform_axes(std::span<std::uint64_t> words, const ChunkLayout& layout) {
+[[gnu::always_inline]] inline void transform_axes(std::span<std::uint64_t> words, const ChunkLayout& layout) {
   const std::array<std::size_t, kAxisCount + 1> strides{1, layout.row_stride, layout.plane_stride, 0};
 #pragma GCC unroll 3
   for (std::size_t count = 0; count < kAxisCount; ++count) {
@@ -93,11 +93,12 @@ void transform_axes(std::span<std::uint64_t> words, const ChunkLayout& layout) {
 
 }  // namespace
 
-void compute_differences(std::span<std::uint64_t> words, const ChunkLayout& layout, std::uint8_t order) {
+NUDGE_AVX2_CLONE void compute_differences(std::span<std::uint64_t> words, const ChunkLayout& layout,
+                                          std::uint8_t order) {
   if (order > 0) order == 1 ? transform_axes<1, false>(words, layout) : transform_axes<2, false>(words, layout);
 }
 
-void sum_differences(std::span<std::uint64_t> words, const ChunkLayout& layout, std::uint8_t order) {
+NUDGE_AVX2_CLONE void sum_differences(std::span<std::uint64_t> words, const ChunkLayout& layout, std::uint8_t order) {
   if (order > 0) order == 1 ? transform_axes<1, true>(words, layout) : transform_axes<2, true>(words, layout);
 }
 

@@ -1,5 +1,7 @@
 #include "storage/record_compressor.h"
 
+#include <mutex>
+
 #include "platform/cpu_clock.h"
 #include "storage/segment_format.h"
 
@@ -15,6 +17,7 @@ constexpr std::uint64_t kMaxChunksPerSample = 2039;
 constexpr std::uint64_t kDecidingSampleCount = 8;
 /// What the simulator charges for a byte of a plane, by codec.
 constexpr std::array kSimulatedSecondsPerByte{0.4e-9, 1e-9, 2e-9};
+constexpr double kSimulatedPackingSecondsPerByte = 0.4e-9;
 
 struct TimedFrame {
   Buffer frame;
@@ -28,7 +31,8 @@ TimedFrame compress_and_measure(const Chunk& chunk, const ChunkEncoding& encodin
   double word_seconds = 0;
   for (const PlaneCodec codec : encoding.codecs)
     word_seconds += kSimulatedSecondsPerByte.at(static_cast<std::size_t>(codec));
-  const Duration simulated_time = from_seconds(word_seconds * static_cast<double>(chunk.data.size()) / kBytePlaneCount);
+  const double byte_seconds = encoding.is_packed ? kSimulatedPackingSecondsPerByte : word_seconds / kBytePlaneCount;
+  const Duration simulated_time = from_seconds(byte_seconds * static_cast<double>(chunk.data.size()));
   if (charge_simulated_time(simulated_time) || !is_measured) return {std::move(frame), simulated_time};
   return {std::move(frame), read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_time};
 }
@@ -79,12 +83,25 @@ void RecordCompressor::compress_record(PatchRecord& record) {
   }
 }
 
+RecordCompressor::BlockStatistics& RecordCompressor::get_statistics(BlockId block,
+                                                                    std::shared_lock<std::shared_mutex>& guard) {
+  if (const auto found = statistics_.find(block); found != statistics_.end()) return found->second;
+  guard.unlock();
+  std::unique_lock exclusive_guard(mutex_);
+  BlockStatistics& statistics = statistics_[block];
+  exclusive_guard.unlock();
+  guard.lock();
+  return statistics;
+}
+
 Buffer RecordCompressor::create_frame(const Chunk& chunk, BlockId block, std::uint64_t chunk_index) {
   const auto compute_layout = [&] { return compute_chunk_layout(get_block_layout_(block), chunk_index); };
-  std::unique_lock guard(mutex_);
-  BlockStatistics& statistics = statistics_[block];
-  if (statistics.chunk_count++ == statistics.next_sample_index) {
-    statistics.next_sample_index += std::min(1 + statistics.chunk_count / 2, kMaxChunksPerSample);
+  std::shared_lock guard(mutex_);
+  BlockStatistics& statistics = get_statistics(block, guard);
+  const std::uint64_t index = statistics.chunk_count++;
+  std::uint64_t sample_index = statistics.next_sample_index;
+  if (index >= sample_index && statistics.next_sample_index.compare_exchange_strong(
+                                   sample_index, index + std::min(1 + (index + 1) / 2, kMaxChunksPerSample))) {
     guard.unlock();
     sample_encodings(chunk, compute_layout(), statistics);
     guard.lock();
@@ -97,13 +114,22 @@ Buffer RecordCompressor::create_frame(const Chunk& chunk, BlockId block, std::ui
 void RecordCompressor::sample_encodings(const Chunk& chunk, const ChunkLayout& layout, BlockStatistics& statistics) {
   constexpr double kDecay = 1 - 1.0 / kDecidingSampleCount;
   for (std::uint8_t order = 0; order <= kMaxDifferenceOrder; ++order) {
+    const TimedFrame packed = compress_and_measure(chunk, {.difference_order = order, .is_packed = true}, layout, true);
+    if (packed.frame.empty()) return;
+    {
+      const std::lock_guard guard(mutex_);
+      OrderTotals& totals = statistics.totals[order];
+      totals.packing_cpu_seconds = kDecay * totals.packing_cpu_seconds + to_seconds(packed.cpu_time);
+      totals.packing_saved_bytes = kDecay * totals.packing_saved_bytes + static_cast<double>(chunk.data.size()) -
+                                   static_cast<double>(packed.frame.size());
+    }
     for (std::size_t index = 0; index < kCodecs.size(); ++index) {
       const auto [frame, cpu_time] =
           compress_and_measure(chunk, create_uniform_encoding(order, kCodecs[index]), layout, true);
       if (frame.empty()) return;
       const auto plane_sizes = get_plane_sizes(frame.get_bytes());
       const std::lock_guard guard(mutex_);
-      CodecTotals& totals = statistics.totals[order][index];
+      CodecTotals& totals = statistics.totals[order].planes[index];
       totals.cpu_seconds = kDecay * totals.cpu_seconds + to_seconds(cpu_time);
       for (std::size_t plane = 0; plane < kBytePlaneCount; ++plane) {
         totals.saved_bytes[plane] = kDecay * totals.saved_bytes[plane] +
@@ -119,16 +145,21 @@ void RecordCompressor::choose_encoding(BlockStatistics& statistics) const {
   statistics.encoding.reset();
   double best_gain_seconds = 0;
   for (std::uint8_t order = 0; order <= kMaxDifferenceOrder; ++order) {
+    const OrderTotals& order_totals = statistics.totals[order];
     ChunkEncoding encoding{order};
     double gain_seconds = 0;
     for (std::size_t plane = 0; plane < kBytePlaneCount; ++plane) {
       const auto compute_gain = [&](const CodecTotals& totals) {
         return totals.saved_bytes[plane] * stored_byte_seconds_ - totals.cpu_seconds / kBytePlaneCount;
       };
-      const auto* const best = std::ranges::max_element(statistics.totals[order], {}, compute_gain);
-      encoding.codecs[plane] = kCodecs[best - statistics.totals[order].data()];
+      const auto* const best = std::ranges::max_element(order_totals.planes, {}, compute_gain);
+      encoding.codecs[plane] = kCodecs[best - order_totals.planes.data()];
       gain_seconds += compute_gain(*best);
     }
+    const double packing_gain_seconds =
+        order_totals.packing_saved_bytes * stored_byte_seconds_ - order_totals.packing_cpu_seconds;
+    encoding.is_packed = packing_gain_seconds > gain_seconds;
+    gain_seconds = std::max(gain_seconds, packing_gain_seconds);
     if (gain_seconds <= best_gain_seconds) continue;
     best_gain_seconds = gain_seconds;
     statistics.encoding = encoding;

@@ -1,10 +1,11 @@
 // Compresses the chunks of records where that saves more time than it takes. See journal/compression.md.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
+#include <shared_mutex>
 
 #include "nudge/core.h"
 #include "platform/platform.h"
@@ -32,7 +33,7 @@ class StoredByteCost {
 };
 
 /// Tries every difference order and codec on a sample of each block's chunks. The other chunks get the order that gains
-/// most, with the best codec for each byte plane, or stay as they are. Thread-safe.
+/// most, with bit packing or the best codec for each byte plane, or stay as they are. Thread-safe.
 class RecordCompressor {
  public:
   explicit RecordCompressor(BlockLayoutFunction get_block_layout) : get_block_layout_(std::move(get_block_layout)) {}
@@ -50,20 +51,27 @@ class RecordCompressor {
     double cpu_seconds = 0;
   };
   static constexpr std::array kCodecs{PlaneCodec::kNone, PlaneCodec::kLz4, PlaneCodec::kZstd};
+  struct OrderTotals {
+    std::array<CodecTotals, kCodecs.size()> planes;  ///< By codec.
+    double packing_saved_bytes = 0;
+    double packing_cpu_seconds = 0;
+  };
   struct BlockStatistics {
-    std::uint64_t chunk_count = 0;
-    std::uint64_t next_sample_index = 0;
-    std::array<std::array<CodecTotals, kCodecs.size()>, kMaxDifferenceOrder + 1> totals;  ///< By order and codec.
+    std::atomic<std::uint64_t> chunk_count = 0;
+    std::atomic<std::uint64_t> next_sample_index = 0;
+    std::array<OrderTotals, kMaxDifferenceOrder + 1> totals;
     std::optional<ChunkEncoding> encoding;
   };
 
   /// Returns no bytes if the chunk is to be stored as it is.
   [[nodiscard]] Buffer create_frame(const Chunk& chunk, BlockId block, std::uint64_t chunk_index);
+  /// Holds `guard` on return.
+  [[nodiscard]] BlockStatistics& get_statistics(BlockId block, std::shared_lock<std::shared_mutex>& guard);
   void sample_encodings(const Chunk& chunk, const ChunkLayout& layout, BlockStatistics& statistics);
   void choose_encoding(BlockStatistics& statistics) const;
 
   BlockLayoutFunction get_block_layout_;
-  std::mutex mutex_;
+  std::shared_mutex mutex_;  ///< Only samples and commits exclude the workers.
   double stored_byte_seconds_ = 0;
   std::map<BlockId, BlockStatistics> statistics_;
 };

@@ -34,11 +34,27 @@ TEST(RecordCompressor, CompressesOnlyTheBlocksForWhichItPaysAtTheCurrentCost) {
   const RingApplication application({});
   RecordCompressor compressor(application);
   const SimulatedTimeScope simulated_time;
-  for (const double stored_byte_seconds : {1e-9, 20e-9, 1e-9}) {
+  for (const double stored_byte_seconds : {0.3e-9, 20e-9, 0.3e-9}) {
     compressor.set_stored_byte_seconds(stored_byte_seconds);
     const auto [integer_count, random_count] = count_compressed_blocks(compressor);
     EXPECT_NEAR(integer_count, stored_byte_seconds > 2e-9 ? 500 : 0, 20);
     EXPECT_EQ(random_count, 0);
+  }
+}
+
+TEST(RecordCompressor, PacksBitsUnlessAByteIsWorthTheSlowerCodecs) {
+  for (const double stored_byte_seconds : {2e-9, 200e-9}) {
+    RecordCompressor compressor([](BlockId) { return BlockLayout{}; });
+    compressor.set_stored_byte_seconds(stored_byte_seconds);
+    const SimulatedTimeScope simulated_time;
+    std::mt19937_64 random(1);
+    PatchState state;
+    for (auto& word : view_as<std::uint64_t>(state.resize_block(0, kChunkSizeBytes, Lifetime::kPersistent)))
+      word = random() >> 48U;
+    PatchRecord record = state.create_record({1});
+    compressor.compress_record(record);
+    ASSERT_TRUE(record.chunks[0].is_compressed);
+    EXPECT_EQ(is_frame_packed(record.chunks[0].data.get_bytes()), stored_byte_seconds < 10e-9);
   }
 }
 

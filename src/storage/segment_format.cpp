@@ -245,6 +245,7 @@ ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
   }
   metadata_.chunks.push_back(extent);
   pieces_.push_back(chunk.data);
+  has_packed_frame_ = has_packed_frame_ || (chunk.is_compressed && is_frame_packed(chunk.data.get_bytes()));
   header_.location.data_bytes += chunk.data.size();
   return extent;
 }
@@ -256,7 +257,9 @@ EncodedBatch SegmentEncoder::finish_batch() {
   location.metadata_bytes = get_size_bytes(metadata) + kChecksumBytes;
   const std::uint64_t padding_bytes =
       location.get_end_offset() - location.get_metadata_offset() - location.metadata_bytes;
-  pieces_.front() = append_checksum(encode(kBatchMagic, kSegmentFormatVersion, header_), 0, 0);
+  // So the compaction of a version 2 segment has the same bytes in every build, and the run's own build can read it.
+  const std::uint32_t version = std::exchange(has_packed_frame_, false) ? kSegmentFormatVersion : 2;
+  pieces_.front() = append_checksum(encode(kBatchMagic, version, header_), 0, 0);
   pieces_.push_back(append_checksum(metadata, compute_metadata_seed(header_.segment, location), padding_bytes));
 
   EncodedBatch batch{location, std::exchange(pieces_, {Buffer()})};

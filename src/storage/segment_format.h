@@ -16,8 +16,8 @@
 namespace nudge {
 
 inline constexpr std::size_t kReplicaCount = 3;
-/// Version 1 is the same without compressed chunks.
-inline constexpr std::uint32_t kSegmentFormatVersion = 2;
+/// Version 2 is the same without packed frames, and version 1 without any frame.
+inline constexpr std::uint32_t kSegmentFormatVersion = 3;
 inline constexpr std::uint64_t kBatchHeaderBytes = 104;
 /// Batches share no disk block, so a torn write cannot damage an earlier batch.
 inline constexpr std::uint64_t kBatchAlignmentBytes = 4096;
@@ -148,9 +148,10 @@ class SegmentEncoder {
   [[nodiscard]] std::optional<ChunkExtent> find_equal_chunk(const Chunk& chunk);
   [[nodiscard]] EncodedBatch finish_batch();
 
-  BatchHeader header_;  ///< Of the unfinished batch, as are the next two.
+  BatchHeader header_;  ///< Of the unfinished batch, as are the next three.
   BatchMetadata metadata_;
   BufferChain pieces_{Buffer()};  ///< The first is for the header.
+  bool has_packed_frame_ = false;
   absl::flat_hash_map<Hash128, FirstChunk> first_chunks_;
   absl::flat_hash_map<ChunkKey, ChunkExtent> later_chunks_;  ///< Those whose hash was in first_chunks_ already.
   absl::flat_hash_map<Hash128, std::pair<ChunkExtent, Buffer>> copied_chunks_;

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/testing/mutation.h"
+#include "storage/chunk_codec.h"
 #include "storage/testing/matchers.h"
 #include "storage/testing/storage_cluster.h"
 
@@ -20,10 +21,24 @@ void recompute_checksum(MutableBytes section, std::uint64_t seed) {
 TEST(SegmentFormat, RefusesOtherVersion) {
   const StorageCluster cluster(3);
   Buffer batch = flatten_chain(SegmentEncoder(kSegment, {}).encode_records({cluster.create_record({1}, 0)})[0].bytes);
-  batch.get_mutable_bytes()[4] = std::byte{3};
+  batch.get_mutable_bytes()[4] = std::byte{4};
   EXPECT_FALSE(decode_batch_header({batch}));
   recompute_checksum(batch.get_mutable_bytes().first(kBatchHeaderBytes), 0);
-  EXPECT_THAT([&] { return decode_batch_header({batch}); }, throws_error_with("format version 3"));
+  EXPECT_THAT([&] { return decode_batch_header({batch}); }, throws_error_with("format version 4"));
+}
+
+TEST(SegmentFormat, OnlyABatchWithAPackedFrameHasVersion3) {
+  const StorageCluster cluster(3);
+  SegmentEncoder encoder(kSegment, {});
+  for (const std::uint64_t step : {1, 2, 3}) {
+    PatchRecord record = cluster.create_record({step}, 0);
+    Chunk& chunk = record.chunks.front();
+    chunk.data = compress_chunk(chunk.data.get_bytes(), chunk.hash, {.is_packed = step == 2});
+    chunk.is_compressed = true;
+    const Buffer batch = flatten_chain(encoder.encode_records({record})[0].bytes);
+    EXPECT_EQ(static_cast<int>(batch.get_bytes()[4]), step == 2 ? 3 : 2);
+    EXPECT_TRUE(decode_batch_header({batch}));
+  }
 }
 
 TEST(SegmentFormat, FuzzedFileNeverYieldsWrongBytes) {

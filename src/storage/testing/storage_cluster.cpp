@@ -198,7 +198,8 @@ void StorageCluster::write_patch(TestNode& node, Step step, std::uint64_t patch_
   }
   for (Chunk& chunk : record.chunks) {
     if (!layout_.is_compressed || chunk.data.empty()) continue;
-    const ChunkEncoding encoding = create_uniform_encoding(1, static_cast<PlaneCodec>(chunk.hash.low % 3));
+    ChunkEncoding encoding = create_uniform_encoding(1, static_cast<PlaneCodec>(chunk.hash.low % 3));
+    encoding.is_packed = chunk.hash.low % 6 == 1;
     const Buffer frame = compress_chunk(chunk.data.get_bytes(), chunk.hash, encoding);
     chunk.is_compressed = frame.size() < chunk.data.size();
     if (chunk.is_compressed) chunk.data = frame;
