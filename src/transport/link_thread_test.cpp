@@ -12,9 +12,14 @@ namespace {
 
 class LinkThreadTest : public testing::TestWithParam<bool> {
  protected:
-  static TcpNetworkOptions create_endpoint_options(std::uint64_t id, std::size_t link_thread_count, const char* secret = "secret") {
-    return {.self = NodeId{id}, .listen_address = "127.0.0.1:0", .secret = secret,
-            .limits = {.check_interval = std::chrono::milliseconds(5)}, .uses_unix_sockets = GetParam(), .link_thread_count = link_thread_count};
+  static TcpNetworkOptions create_endpoint_options(std::uint64_t id, std::size_t link_thread_count,
+                                                   const char* secret = "secret") {
+    return {.self = NodeId{id},
+            .listen_address = "127.0.0.1:0",
+            .secret = secret,
+            .limits = {.check_interval = std::chrono::milliseconds(5)},
+            .uses_unix_sockets = GetParam(),
+            .link_thread_count = link_thread_count};
   }
   static Buffer create_numbered_payload(MessageType number) {
     Buffer buffer = Buffer::allocate(8 * (1 + number * std::size_t{4099}));
@@ -27,7 +32,8 @@ class LinkThreadTest : public testing::TestWithParam<bool> {
     ASSERT_EQ(links.size(), 3);
   }
   [[nodiscard]] bool wait_for_state(DataLink::State state) {
-    return sender.wait_until([&] { return std::ranges::all_of(links, [&](const auto& link) { return link->get_state() == state; }); });
+    return sender.wait_until(
+        [&] { return std::ranges::all_of(links, [&](const auto& link) { return link->get_state() == state; }); });
   }
 
   TestEndpoint sender{create_endpoint_options(1, 3)};
@@ -69,7 +75,9 @@ TEST_P(LinkThreadTest, FailsWithoutAReportIfThePeerEndsOrHasAnotherSecret) {
 }
 
 TEST_P(LinkThreadTest, DestroyingALinkClosesBothEndsAndKeepsTheMainLink) {
-  const auto count_open_files = [] { return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")); };
+  const auto count_open_files = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
   TestEndpoint receiver(create_endpoint_options(2, 1));
   sender.add_peer(receiver);
   sender.send(receiver.id, Lane::kControl, 0);

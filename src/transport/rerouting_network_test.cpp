@@ -59,7 +59,8 @@ class ReroutingTest : public testing::Test {
  protected:
   static constexpr std::size_t kMemberCount = 24;
 
-  explicit ReroutingTest(const HardwareProfile& profile = {}, const MachineOptions& options = {}) : simulator({.profile = profile}) {
+  explicit ReroutingTest(const HardwareProfile& profile = {}, const MachineOptions& options = {})
+      : simulator({.profile = profile}) {
     for (std::size_t index = 0; index < kMemberCount; ++index) {
       Machine& machine = simulator.add_machine(options);
       machine.start([this](const Platform& platform) { return std::make_shared<CountingMember>(platform, addresses); });

@@ -78,6 +78,7 @@ class LinkTable final : public TcpNetwork {
     if (!options.listen_address.empty()) start_listeners(options);
     loop.set_turn_handler([this] { serve_scheduled_links(); });
     start_check_timer();
+    if (link_thread_count_ > 0) start_link_threads();
   }
   ~LinkTable() override {
     for (const LinkPointer& link : links_) link->abort();
@@ -123,7 +124,6 @@ class LinkTable final : public TcpNetwork {
     std::vector<std::unique_ptr<DataLink>> links;
     const std::optional<Address> address = link_thread_count_ > 0 ? handler_->find_address(peer) : std::nullopt;
     if (!address) return links;
-    start_link_threads();
     for (LinkThread& thread : link_threads_) links.push_back(thread.open_link(peer, *address));
     return links;
   }
@@ -239,6 +239,7 @@ class LinkTable final : public TcpNetwork {
  private:
   // These methods are called under the node lock.
 
+  /// Never on a worker, whose core and low priority the threads would inherit.
   void start_link_threads() {
     const auto deliver_message = [this](NodeId source, WireMessage message) {
       handler_->on_message(source, message.type, std::move(message.payload));
@@ -486,7 +487,7 @@ class LinkTable final : public TcpNetwork {
   std::vector<LinkPointer> scheduled_links_;
   std::vector<NodeId> persistent_peers_;
   LinkEstimate estimate_;
-  std::deque<LinkThread> link_threads_;  ///< Started by the first data link.
+  std::deque<LinkThread> link_threads_;
   std::size_t adopted_link_count_ = 0;
 };
 
