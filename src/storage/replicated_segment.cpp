@@ -13,7 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Bounds what a replica buffers per writer, and what a new segment sends a second time. Between these, the window is
-/// an eighth of a step, so that a node's 2 outgoing and 2 incoming windows hold half of its state.
+/// an eighth of a step, so that a node's 2 outgoing and 2 incoming windows hold half of its state. Many workers
+/// raise it further: see WriteLimits.
 constexpr std::uint64_t kMinWindowBytes = 5 << 20;
 constexpr std::uint64_t kMaxWindowBytes = 12 << 20;
 /// Messages of nearly the size of the window fragment the shared memory of a local link to twice that size. The
@@ -73,8 +74,9 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
 
 void ReplicatedSegment::send_batches() {
   const std::uint64_t previous_offset = sent_offset_;
-  const std::uint64_t window_bytes = std::max(std::min(max_step_bytes_ / kWindowsPerStep, kMaxWindowBytes),
-                                              context_.get_write_limits().min_window_bytes);
+  const std::uint64_t window_bytes =
+      std::max(std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes),
+               std::min(max_step_bytes_ / 2, context_.get_write_limits().pipelined_window_bytes));
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
     if (sent_offset_ > synced_offset_ && batch.end_offset > synced_offset_ + window_bytes) break;

@@ -15,8 +15,8 @@ struct WriteLimits {
   std::uint64_t max_held_bytes;
   /// A batch of smaller pieces is copied once, under the node lock, instead of passing them through 2 links and a disk.
   std::uint64_t min_mean_piece_bytes;
-  /// A segment may have this much unacknowledged, or more if its steps are large.
-  std::uint64_t min_window_bytes;
+  /// A segment may have half of a step unacknowledged, if that is within this size.
+  std::uint64_t pipelined_window_bytes;
 };
 
 /// With few workers, sending takes the cores from the computation and delays the halos, so it waits for the step's end.
@@ -29,7 +29,7 @@ struct WriteLimits {
           .group_bytes = (is_pipelined ? 2 : 32 * worker_count) * kMebibyte,
           .max_held_bytes = 256 * worker_count * kMebibyte,
           .min_mean_piece_bytes = is_pipelined ? 2048U : 16384U,
-          .min_window_bytes = std::clamp<std::uint64_t>(3 * worker_count / 2, 5, 48) * kMebibyte};
+          .pipelined_window_bytes = std::min<std::uint64_t>(3 * worker_count / 2, 48) * kMebibyte};
 }
 
 }  // namespace nudge

@@ -8,6 +8,8 @@ namespace {
 
 /// A smaller message costs the event loop less than waking two more threads.
 constexpr std::size_t kMinDataLinkMessageBytes = 64 << 10;
+/// Each link that is used has buffers of its own, so their number grows with the bytes in flight.
+constexpr std::uint64_t kBytesPerUsedLink = 3 << 20;
 /// A message that is unacknowledged for this long shows a stall, or a path that is too slow to need these links.
 constexpr Duration kDataLinkTimeout = kMaxAcknowledgementDelay + std::chrono::seconds(1);
 constexpr Duration kMinDataLinkRetryDelay = std::chrono::seconds(5);
@@ -15,12 +17,14 @@ constexpr Duration kMaxDataLinkRetryDelay = std::chrono::minutes(10);
 
 }  // namespace
 
-DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, std::size_t size_bytes, TimePoint now) {
+DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, std::size_t size_bytes,
+                                     std::uint64_t unacknowledged_bytes, TimePoint now) {
   if (size_bytes < kMinDataLinkMessageBytes || now < retry_time_) return nullptr;
   use_time_ = now;
   if (links_.empty() && network.is_connected(peer)) links_ = network.open_data_links(peer);
   if (links_.empty()) return nullptr;
-  DataLink& link = *links_[next_index_++ % links_.size()];
+  const std::size_t used_count = std::min<std::size_t>(1 + unacknowledged_bytes / kBytesPerUsedLink, links_.size());
+  DataLink& link = *links_[next_index_++ % used_count];
   return link.get_state() == DataLink::State::kOpen ? &link : nullptr;
 }
 

@@ -12,8 +12,9 @@ namespace nudge {
 class DataLinkGroup {
  public:
   /// Returns the link for a message of the bulk lane, or null for the main link. Starts to open the links if they would
-  /// be used.
-  [[nodiscard]] DataLink* select_link(Network& network, NodeId peer, std::size_t size_bytes, TimePoint now);
+  /// be used. `unacknowledged_bytes` are those of all messages to `peer`.
+  [[nodiscard]] DataLink* select_link(Network& network, NodeId peer, std::size_t size_bytes,
+                                      std::uint64_t unacknowledged_bytes, TimePoint now);
   /// Call periodically with the time at which the oldest unacknowledged message took one of the links, or with `now`.
   /// Returns false if it has closed them, because they are idle, stalled or broken.
   [[nodiscard]] bool check_links(TimePoint oldest_send_time, TimePoint now);

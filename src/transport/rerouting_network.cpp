@@ -140,7 +140,8 @@ std::vector<NodeId> ReroutingNetwork::get_neighbors() const {
 void ReroutingNetwork::send_directly(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
   if (retained.lane != Lane::kBulk) return send_on_main_link(id, peer, retained);
   const TimePoint now = clock_.get_time();
-  DataLink* link = peer.data_links.select_link(links_, id, get_size_bytes(retained.message.payload), now);
+  DataLink* link = peer.data_links.select_link(links_, id, get_size_bytes(retained.message.payload),
+                                               peer.stream.get_retained_bytes(), now);
   if (link == nullptr) return send_on_main_link(id, peer, retained);
   retained.is_on_direct_link = true;
   retained.data_link_time = now;

@@ -124,7 +124,10 @@ class LinkTable final : public TcpNetwork {
     std::vector<std::unique_ptr<DataLink>> links;
     const std::optional<Address> address = link_thread_count_ > 0 ? handler_->find_address(peer) : std::nullopt;
     if (!address) return links;
-    for (LinkThread& thread : link_threads_) links.push_back(thread.open_link(peer, *address));
+    // The first links are used most, so they are on other threads for the next peer.
+    ++opened_group_count_;
+    for (std::size_t index = 0; index < link_threads_.size(); ++index)
+      links.push_back(link_threads_[(opened_group_count_ + index) % link_threads_.size()].open_link(peer, *address));
     return links;
   }
 
@@ -488,6 +491,7 @@ class LinkTable final : public TcpNetwork {
   std::vector<NodeId> persistent_peers_;
   LinkEstimate estimate_;
   std::deque<LinkThread> link_threads_;
+  std::size_t opened_group_count_ = 0;
   std::size_t adopted_link_count_ = 0;
 };
 
