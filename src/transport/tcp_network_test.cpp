@@ -496,7 +496,7 @@ TEST(Handshake, UnauthenticatedPeerLearnsNothingDerivedFromTheSecret) {
 TEST(Handshake, RefusesAnotherProtocolOrWireVersion) {
   TestEndpoint node(create_options(1));
   const Hello newer_hello{.version = kWireVersion + 1, .node_id = NodeId{2}};
-  EXPECT_THAT(find_hello_error(newer_hello), HasSubstr("the peer uses wire version 7"));
+  EXPECT_THAT(find_hello_error(newer_hello), HasSubstr(fmt::format("the peer uses wire version {}", kWireVersion + 1)));
   for (const Hello& hello : {newer_hello, Hello{.magic = 1, .node_id = NodeId{2}}, Hello{}}) {
     RawClient client(node);
     client.write_value(hello);
