@@ -68,10 +68,17 @@ void CycleVectors::run_segment(const CycleSegment& segment, BlockId source_block
                                  ? view_dense(read_values(task_, source_block).data(), level.grid.extents)
                                  : get_coarse_source(segment.level);
   level.stencil.smooth_values(sources, correction, segment.sweep_count);
+  const bool is_last = segment.level == 0 && !segment.prolongs;
+  std::span<const double> shares = level.face_shares;
   for_each_interface(stage_, level.grid, [&](const Link& link, const PatchInterface& interface) {
-    const MutableBytes message =
-        task_.send(link.id, channel.get_send_tag(link), interface.count_faces() * sizeof(double));
-    interface.compute_trace(correction, view_as<double>(message));
+    const std::size_t count = interface.count_faces();
+    const bool is_relaxed = !is_last && !link.is_finer() && !link.is_coarser();
+    const std::span<double> message =
+        view_as<double>(task_.send(link.id, channel.get_send_tag(link), (is_relaxed ? 3 : 1) * count * sizeof(double)));
+    interface.compute_trace(correction, message.first(count));
+    if (!is_relaxed) return;
+    interface.for_each_face(correction, -1, [&](double ghost, int face) { message[count + face] = ghost; });
+    std::ranges::copy(take_prefix(shares, count), &message[2 * count]);
   });
 }
 
@@ -86,15 +93,34 @@ void CycleVectors::compute_image(const TraceSource& get_trace) const {
                       write_values(task_, blocks_.image));
 }
 
-void CycleVectors::fill_ghosts(int level, const TraceSource& get_trace) const {
-  const PatchGrid grid = hierarchy_.get_grid(level);
-  const MutableArray correction = get_correction(level);
-  std::span<const double> weights = hierarchy_.get_level(level).interface_weights;
-  for_each_interface(stage_, grid,
+void CycleVectors::relax_interfaces(int level_index, const TraceSource& get_message) const {
+  const HierarchyLevel level = hierarchy_.get_level(level_index);
+  const MutableArray correction = get_correction(level_index);
+  for_each_interface(stage_, level.grid,
                      [&](const Link&, const PatchInterface& interface) { interface.reset_ghosts(correction); });
-  for_each_interface(stage_, grid, [&](const Link& link, const PatchInterface& interface) {
-    interface.fill_ghosts(get_trace(link), take_prefix(weights, interface.count_weights()), correction);
+  // A corner cell lies on several sides, so the cells change only after all sides are done.
+  thread_local std::vector<std::pair<double*, double>> changes;
+  changes.resize(std::max(changes.size(), level.face_shares.size()));
+  std::span<const double> weights = level.interface_weights;
+  std::size_t count = 0;
+  for_each_interface(stage_, level.grid, [&](const Link& link, const PatchInterface& interface) {
+    std::span<const double> message = get_message(link);
+    const std::span<const double> trace = take_prefix(message, interface.count_faces());
+    if (message.empty())
+      return interface.fill_ghosts(trace, take_prefix(weights, interface.count_weights()), correction);
+    const int axis = link.get_face_axis();
+    const std::ptrdiff_t outward = link.direction[axis] * correction.strides[axis];
+    const double *shares = &level.face_shares[count], *neighbor_shares = &message[trace.size()];
+    interface.for_each_face(correction, 0, [&, side_changes = &changes[count]](double& cell, int face) {
+      double& ghost = (&cell)[outward];
+      const double own_change = shares[face] * (trace[face] - ghost);
+      const double neighbor_change = neighbor_shares[face] * (cell - message[face]);
+      side_changes[face] = {&cell, own_change + shares[face] * neighbor_change};
+      ghost = trace[face] + (neighbor_change + neighbor_shares[face] * own_change);
+    });
+    count += trace.size();
   });
+  for (const auto& [cell, change] : std::span(changes).first(count)) *cell += change;
 }
 
 }  // namespace nudge::mesh

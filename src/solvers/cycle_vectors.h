@@ -2,6 +2,10 @@
 //
 // The cycle smooths only on the way up. So the residual reaches the gathered level without an exchange, and each other
 // level needs one. A segment is the work between two exchanges.
+//
+// The sweeps of a segment keep the ghost cells frozen, which leaves a residual on both sides of each interface. After
+// the exchange, each patch relaxes it in its own cells and in its ghost cells, which saves a sixth of the cycles. For
+// that, a message to a neighbor of the same level has the frozen ghost cells and the face_shares after the trace.
 #pragma once
 
 #include "solvers/patch_hierarchy.h"
@@ -46,7 +50,8 @@ class CycleVectors {
   [[nodiscard]] std::span<const double> get_gathered_sources() const;
   /// Runs `segment` and sends the new traces. `source_block` holds level 0's source.
   void run_segment(const CycleSegment& segment, BlockId source_block, MessageChannel channel) const;
-  void fill_ghosts(int level, const TraceSource& get_trace) const;
+  /// Takes the messages of run_segment, unless that was the last.
+  void relax_interfaces(int level_index, const TraceSource& get_message) const;
   /// Sets the image to the operator times the correction of level 0, whose ghost cells it overwrites.
   void compute_image(const TraceSource& get_trace) const;
 

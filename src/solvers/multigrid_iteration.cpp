@@ -10,8 +10,8 @@ void MultigridSolve::continue_cycle(const PatchStage& stage, TaskContext& task) 
   const auto segment_index = static_cast<int>(task.get_argument());
   const CycleSegment segment = get_cycle_segment(status.gathered_index, segment_index);
   const CycleVectors vectors(stage, task, blocks_, get_stage_grid(stage));
-  vectors.fill_ghosts(segment.level + (segment.prolongs ? 1 : 0),
-                      create_trace_receiver(task, get_channel(stage, segment_index - 1)));
+  vectors.relax_interfaces(segment.level + (segment.prolongs ? 1 : 0),
+                           create_trace_receiver(task, get_channel(stage, segment_index - 1)));
   vectors.run_segment(segment, status.get_source_block(blocks_), get_channel(stage, segment_index));
 }
 

@@ -86,6 +86,23 @@ std::array<std::vector<double>, 2> compute_interface_weights(const PatchStage& s
   return {weights, fine_conductances};
 }
 
+std::vector<double> compute_face_shares(const PatchStage& stage, const Conductances& level) {
+  std::vector<double> shares;
+  for_each_interface(stage, level.grid, [&](const Link& link, const PatchInterface&) {
+    if (link.is_finer() || link.is_coarser()) return;
+    const int normal = link.get_face_axis();
+    const bool is_upper = link.direction[normal] > 0;
+    const int depth = is_upper ? level.grid.extents[normal] - 1 : 0;
+    get_layer({{}, level.grid.extents}, normal, depth).for_each_index([&](const Index& cell) {
+      double diagonal = level.masses[cell] + kNegligibleConductance;
+      level.grid.for_each_axis(
+          [&](int axis) { diagonal += level.faces[axis][cell] + level.faces[axis][shift_index(cell, axis, 1)]; });
+      shares.push_back(level.faces[normal][shift_index(cell, normal, is_upper ? 1 : 0)] / diagonal);
+    });
+  });
+  return shares;
+}
+
 std::vector<double> compute_ghost_ratios(const Conductances& fine, const Conductances& coarse) {
   const Index shifts = get_coarsening_shifts(fine.grid.extents, coarse.grid.extents);
   std::vector<double> ratios;
@@ -179,6 +196,7 @@ void pack_hierarchy(const PatchStage& stage, std::span<const Conductances> level
     Stencil::pack_stencil(levels[index], packed);
     packed.append_array(weights);
     packed.append_array(fine_conductances);
+    packed.append_array(compute_face_shares(stage, levels[index]));
     packed.append_array(index == 0 ? std::vector<double>() : compute_ghost_ratios(levels[index - 1], levels[index]));
     if (index > 0 && index + 1 == levels.size()) pack_level_record(stage, levels[index], conductances, weights, record);
   }
@@ -196,7 +214,8 @@ PatchHierarchy::PatchHierarchy(const PatchGrid& grid, ConstBytes packed) : grid_
 
 HierarchyLevel PatchHierarchy::get_level(int index) const {
   ArrayUnpacker packed(levels_.subspan(level_offsets_[index]));
-  return {get_grid(index), {get_grid(index), packed}, packed.read_array(), packed.read_array(), packed.read_array()};
+  return {get_grid(index),     {get_grid(index), packed}, packed.read_array(),
+          packed.read_array(), packed.read_array(),       packed.read_array()};
 }
 
 void compute_image(const PatchStage& stage, const HierarchyLevel& level, const TraceSource& get_trace,

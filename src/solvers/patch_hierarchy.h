@@ -46,6 +46,8 @@ struct HierarchyLevel {
   Stencil stencil;
   std::span<const double> interface_weights;       ///< For PatchInterface::fill_ghosts, one interface after another.
   std::span<const double> interface_conductances;  ///< Of the faces that have weights.
+  /// For the faces to neighbors of the same level: the conductance over the diagonal of the cell behind it.
+  std::span<const double> face_shares;
   /// For each cell of each side: the share of the difference to its ghost cell that lies between their children.
   std::span<const double> ghost_ratios;
 };
