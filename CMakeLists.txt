@@ -27,7 +27,7 @@ foreach(source ${library_sources})
   cmake_path(GET source PARENT_PATH directory)
   cmake_path(GET directory FILENAME component)
   set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${component})
-  if(component STREQUAL solvers)
+  if(component MATCHES "^(solvers|particles|implicit)$")
     # At -O2, g++ vectorizes no loop whose length is unknown.
     set_source_files_properties(${source} PROPERTIES COMPILE_OPTIONS -ftree-vectorize)
   endif()
@@ -35,6 +35,9 @@ endforeach()
 # <linux/tcp.h> conflicts with the <netinet/tcp.h> that Asio includes.
 set_source_files_properties(src/transport/tcp_options.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(nudge PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> PRIVATE src)
+# It is header-only and no public header includes it, so programs that use the installed package do not need it.
+find_path(NUDGE_RANDOM123_DIRECTORY Random123/philox.h REQUIRED)
+target_include_directories(nudge SYSTEM PRIVATE ${NUDGE_RANDOM123_DIRECTORY})
 target_compile_features(nudge PUBLIC cxx_std_20)
 # A kernel with several components has more pairs of arrays that might overlap than g++ checks by default.
 target_compile_options(nudge INTERFACE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=vect-max-version-for-alias-checks=200>)

@@ -136,6 +136,8 @@ class PatchEditor {
   /// Invalidates StageInfo::descriptor. A new size also invalidates the results of get_descriptor.
   virtual void set_descriptor(ConstBytes descriptor) = 0;
   [[nodiscard]] virtual ConstBytes read_block(BlockId block) const = 0;
+  /// Cheaper than read_block, which copies a block that is still being stored.
+  [[nodiscard]] virtual std::uint64_t get_block_size(BlockId block) const { return read_block(block).size(); }
   [[nodiscard]] virtual MutableBytes write_block(BlockId block, ByteRange range = {}) = 0;
   /// Keeps the common prefix and zero-fills the rest.
   virtual MutableBytes resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) = 0;

@@ -19,6 +19,7 @@
 #include "nudge/core.h"
 #include "nudge/mesh_kernel.h"
 #include "nudge/mesh_options.h"
+#include "nudge/mesh_particles.h"
 #include "nudge/mesh_solvers.h"
 #include "nudge/mesh_types.h"
 #include "nudge/parameters.h"
@@ -118,6 +119,11 @@ class SimulationBase : public Application {
   ~SimulationBase() override = default;
 
   Field add_field(std::string name, FieldOptions options = {});
+  /// Declares a species of particles. See docs/guide/particles.md.
+  template <ParticleType Type>
+  Species<Type> add_particles(std::string name, ParticleOptions<Type> options = {}) {
+    return {add_species(std::move(name), detail::erase_particle_type(std::move(options)))};
+  }
   Reduction add_reduction(std::string name, ReductionOperator op, ReductionOptions options = {});
   /// For --from: the lag and cell_size_exponent that `reduction` had in the source. Only used where the source does not
   /// record them, which earlier versions of the library did not.
@@ -129,6 +135,11 @@ class SimulationBase : public Application {
 
   /// Writes the persistent fields of a whole patch, which start as zero.
   void set_initializer(KernelFunction initializer);
+  /// Creates the first particles of `species` in each patch. It may read the initial fields, without ghost cells.
+  template <typename Type>
+  void set_particle_initializer(Species<Type> species, ParticleFunction initializer) {
+    set_species_initializer(species.index, std::move(initializer));
+  }
   /// The criterion may read every persistent field, and the ghost cells of `halo_fields`. A patch changes by at most
   /// one level per regrid. 2:1 balance may refine it or prevent its coarsening; coarsening needs all its siblings.
   void set_refinement_criterion(RefinementCriterion criterion, const std::vector<Field>& halo_fields = {});
@@ -166,6 +177,7 @@ class SimulationBase : public Application {
     };
     return add_flux_operations(name, state, dt, {dispatch_axis, kSetsAllAxes}, stage);
   }
+  ParticleKernelBuilder add_particle_kernel(std::string name, ParticleFunction function);
   ControlBuilder add_control(std::function<void(Control&)> function);
   ControlBuilder add_while(Condition should_continue, const Body& body);
   ControlBuilder add_do_while(const Body& body, Condition should_continue);
@@ -202,6 +214,8 @@ class SimulationBase : public Application {
 
  private:
   [[nodiscard]] const Program& get_compiled_program() const;
+  std::uint32_t add_species(std::string name, detail::SpeciesOptions options);
+  void set_species_initializer(std::uint32_t species, ParticleFunction initializer);
   KernelBuilder add_flux_operations(std::string name, Field state, TimestepSource dt, detail::FluxSource flux_source,
                                     const RungeKuttaOptions& stage);
 

@@ -14,6 +14,7 @@ from nudge.raw import Patch
 DESCRIPTOR_VERSION = 1
 # The level, the position and the scalar count.
 DESCRIPTOR_HEADER = struct.Struct("<4x i 3i B 51x")
+ID_COUNTER_BYTES = 8
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,6 +32,8 @@ class MeshPatch:
     """Indexed [component, x, y] or [component, x, y, z]. A face field has one more element along its axis."""
     scalars: dict[str, float]
     payload: npt.NDArray[np.uint8]
+    particles: dict[str, npt.NDArray[np.void]]
+    """By species, a structured array with the members "position" and "id", and the attributes."""
 
 
 class MeshLayout:
@@ -54,6 +57,8 @@ class MeshLayout:
         self._scalar_names = _find_names(configuration, "scalar")
         self._field_names = _find_names(configuration, "field")
         self._field_shapes = {index: self._compute_shape(configuration, index) for index in self._field_names}
+        self._species = {block: (name, _create_particle_type(configuration, block))
+                         for block, name in _find_names(configuration, "particles").items()}
 
     def decode_patch(self, patch: Patch) -> MeshPatch:
         """The arrays share their memory with the blocks of `patch`."""
@@ -72,9 +77,13 @@ class MeshLayout:
             cell_size=cell_size,
             fields={name: np.moveaxis(patch.blocks[1 + index].view("<f8").reshape(self._field_shapes[index], order="F"),
                                       -1, 0)
-                    for index, name in self._field_names.items() if patch.blocks[1 + index].size},
+                    for index, name in self._field_names.items()
+                    if 1 + index < len(patch.blocks) and patch.blocks[1 + index].size},
             scalars={name: scalars[index] for index, name in self._scalar_names.items()},
             payload=patch.blocks[0] if patch.blocks else np.empty(0, np.uint8),
+            particles={name: patch.blocks[block][:-ID_COUNTER_BYTES].view(particle_type)
+                       for block, (name, particle_type) in self._species.items()
+                       if block < len(patch.blocks) and patch.blocks[block].size},
         )
 
     def _compute_shape(self, configuration: Mapping[str, str], index: int) -> tuple[int, ...]:
@@ -84,7 +93,15 @@ class MeshLayout:
         return (*extents, int(configuration[f"amr.field.{index}.component_count"]))
 
 
+def _create_particle_type(configuration: Mapping[str, str], block: int) -> np.dtype[np.void]:
+    members = [word.split(":") for word in configuration[f"amr.particles.{block}.members"].split()]
+    return np.dtype({"names": [name for name, _, _, _ in members],
+                     "formats": [f"<{kind}" if count == "1" else f"({count},)<{kind}" for _, kind, count, _ in members],
+                     "offsets": [int(offset) for _, _, _, offset in members],
+                     "itemsize": int(configuration[f"amr.particles.{block}.size_bytes"])})
+
+
 def _find_names(configuration: Mapping[str, str], kind: str) -> dict[int, str]:
-    """Returns the names of the fields or scalars, in the order of their indexes."""
+    """Returns the names of the fields, species or scalars, in the order of their indexes."""
     matches = ((re.fullmatch(rf"amr\.{kind}\.(\d+)\.name", key), name) for key, name in configuration.items())
     return dict(sorted((int(match[1]), name) for match, name in matches if match))

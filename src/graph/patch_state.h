@@ -30,6 +30,7 @@ class PatchState final : public PatchEditor {
   void set_descriptor(ConstBytes descriptor) override;
   /// Unshares the block, so that the result aliases a later write whether or not a record still holds the bytes.
   [[nodiscard]] ConstBytes read_block(BlockId block) const override;
+  [[nodiscard]] std::uint64_t get_block_size(BlockId block) const override { return get_block_bytes(block).size(); }
   [[nodiscard]] MutableBytes write_block(BlockId block, ByteRange range) override;
   MutableBytes resize_block(BlockId block, std::uint64_t size_bytes, Lifetime lifetime) override;
   void move_block(BlockId block, Lifetime lifetime, PatchEditor& source, BlockId source_block) override;

@@ -12,9 +12,15 @@ namespace {
 
 /// Any other entry of the mesh library determines the patches' ids, shapes, links or coordinates.
 bool is_changeable_entry(const std::string& key) {
-  constexpr std::array kPrefixes{
-      "amr.field.",          "amr.scalar.",           "amr.reduction.",           "amr.cache_block.",
-      "amr.regrid_interval", "amr.refinement_buffer", "amr.refine_initial_state", "amr.descriptor_version"};
+  constexpr std::array kPrefixes{"amr.field.",
+                                 "amr.particles.",
+                                 "amr.scalar.",
+                                 "amr.reduction.",
+                                 "amr.cache_block.",
+                                 "amr.regrid_interval",
+                                 "amr.refinement_buffer",
+                                 "amr.refine_initial_state",
+                                 "amr.descriptor_version"};
   return !key.starts_with("amr.") ||
          std::ranges::any_of(kPrefixes, [&](const char* prefix) { return key.starts_with(prefix); });
 }
@@ -45,6 +51,12 @@ class PatchConverter {
         former_cache_blocks_(find_stored_indices(former, "amr.cache_block.")),
         reductions_(*program_, former) {
     for (const auto& data : program_->patch_data) conversions_.push_back(data->plan_conversion(former));
+    is_known_block_.set(kPayloadBlock);
+    for (const auto& [name, index] : find_stored_indices(former, "amr.field."))
+      is_known_block_.set(get_current_block({static_cast<std::uint32_t>(index)}));
+    for (const char* prefix : {"amr.particles.", "amr.cache_block."}) {
+      for (const auto& [name, block] : find_stored_indices(former, prefix)) is_known_block_.set(block);
+    }
   }
 
   void operator()(PatchEditor& former, PatchEditor& patch) const {
@@ -52,7 +64,7 @@ class PatchConverter {
     const Descriptor stored(former.get_descriptor());
     PatchStage stage(*program_, patch.get_id(), stored.header.location);
     stage.descriptor.set_links(convert_links(stored));
-    for (const DataConversion& conversion : conversions_) conversion.convert(former, {stage, patch});
+    for (const DataConversion& conversion : conversions_) conversion(former, {stage, patch});
     // They are part of the digest, also in the steps that do not compute them again.
     for (const auto& [name, block] : program_->cache_blocks) {
       const auto match = former_cache_blocks_.find(name);
@@ -70,14 +82,9 @@ class PatchConverter {
  private:
   /// A block of a subclass or a wrapper has no place in the converted patch.
   void check_blocks_are_known(const PatchEditor& former) const {
-    std::bitset<kMaxBlockCount> is_known;
-    for (const DataConversion& conversion : conversions_) {
-      for (const BlockId block : conversion.former_blocks) is_known.set(block);
-    }
-    for (const auto& [name, block] : former_cache_blocks_) is_known.set(block);
     const bool can_have_unnamed_trees = former_cache_blocks_.empty() && program_->topology.get_options().max_level > 0;
     for (BlockId block = 0; block < kMaxBlockCount; ++block) {
-      if (is_known[block]) continue;
+      if (is_known_block_[block]) continue;
       const ConstBytes bytes = former.read_block(block);
       if (bytes.empty() || (can_have_unnamed_trees && has_form_of_gather_tree(bytes))) continue;
       throw Error(fmt::format(
@@ -113,6 +120,7 @@ class PatchConverter {
   StoredIndices former_cache_blocks_;
   InheritedReductions reductions_;
   std::vector<DataConversion> conversions_;
+  std::bitset<kMaxBlockCount> is_known_block_;  ///< Of the source, also those that are dropped.
 };
 
 }  // namespace

@@ -29,11 +29,10 @@ class PayloadData final : public PatchData {
     move_payload(first_child, parent);
   }
   [[nodiscard]] DataConversion plan_conversion(const Configuration& /*former*/) const override {
-    return {{kPayloadBlock}, [](PatchEditor& former, const EditedPatch& patch) {
-              patch.stage.descriptor.header.payload_size_bytes =
-                  Descriptor(former.get_descriptor()).header.payload_size_bytes;
-              move_payload(former, patch);
-            }};
+    return [](PatchEditor& former, const EditedPatch& patch) {
+      patch.stage.descriptor.header.payload_size_bytes = Descriptor(former.get_descriptor()).header.payload_size_bytes;
+      move_payload(former, patch);
+    };
   }
 
  private:
@@ -109,9 +108,6 @@ class FieldData final : public PatchData {
   /// Fields match by name. The initializer sets the new ones.
   [[nodiscard]] DataConversion plan_conversion(const Configuration& former) const override {
     const StoredIndices former_fields = find_stored_indices(former, "amr.field.");
-    const auto get_former_block = [](std::uint64_t index) {
-      return get_current_block({static_cast<std::uint32_t>(index)});
-    };
     std::vector<Field> new_fields;
     std::vector<std::pair<BlockId, BlockId>> moves;
     for (const Field field : program_.persistent_fields) {
@@ -120,19 +116,17 @@ class FieldData final : public PatchData {
         new_fields.push_back(field);
       } else {
         check_same_shape(former, match->second, field);
-        moves.emplace_back(get_former_block(match->second), get_current_block(field));
+        moves.emplace_back(get_current_block({static_cast<std::uint32_t>(match->second)}), get_current_block(field));
       }
     }
-    DataConversion conversion{.convert = [=](PatchEditor& former_patch, const EditedPatch& patch) {
+    return [=](PatchEditor& former_patch, const EditedPatch& patch) {
       if (!new_fields.empty()) {
         run_initializer(patch.stage, patch.blocks);
         check_finite_fields(patch.stage, patch.blocks, new_fields, "the initializer");
       }
       for (const auto& [source, target] : moves)
         patch.blocks.move_block(target, Lifetime::kPersistent, former_patch, source);
-    }};
-    for (const auto& [name, index] : former_fields) conversion.former_blocks.push_back(get_former_block(index));
-    return conversion;
+    };
   }
 
  private:

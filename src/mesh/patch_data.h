@@ -26,11 +26,8 @@ struct PackedChild {
   ConstBytes bytes;
 };
 
-/// How --from treats one kind of data.
-struct DataConversion {
-  std::vector<BlockId> former_blocks;  ///< All that this kind has in the source, also those that are dropped.
-  std::function<void(PatchEditor& former, const EditedPatch& patch)> convert;
-};
+/// Sets one kind of data in a patch of a run that --from starts.
+using DataConversion = std::function<void(PatchEditor& former, const EditedPatch& patch)>;
 
 class PatchData {
  public:

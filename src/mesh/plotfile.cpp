@@ -60,17 +60,6 @@ void write_repeated_cells(std::ofstream& file, std::span<const double> values, c
 
 std::string get_data_file_name(int file_index) { return fmt::format("Cell_D_{:05}", file_index); }
 
-std::ofstream open_file(const std::filesystem::path& path) {
-  std::filesystem::create_directories(path.parent_path());
-  return {path, std::ios::binary};
-}
-
-void close_file(std::ofstream& file, const std::filesystem::path& directory) {
-  file.close();
-  if (!file)
-    throw Error(fmt::format("cannot write in {}: {}", directory.string(), std::generic_category().message(errno)));
-}
-
 }  // namespace
 
 PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, std::filesystem::path directory,
@@ -84,6 +73,8 @@ PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, st
   check_fits_format(step.value, "the step");
   check_fits_format(topology_.get_cell_box().count_indices(), "the cell count of a patch");
   check_level_fits_format(topology_, 0);
+  for (StoredSpecies& species : list_stored_species(configuration))
+    particle_writers_.emplace_back(std::move(species), topology_.get_dimension_count(), directory_);
 }
 
 void PlotfileWriter::add_patch(ConstBytes descriptor, std::span<const std::vector<std::byte>> blocks) {
@@ -93,6 +84,7 @@ void PlotfileWriter::add_patch(ConstBytes descriptor, std::span<const std::vecto
     check_level_fits_format(topology_, level);
     levels_.resize(level + 1);
   }
+  for (ParticleFileWriter& writer : particle_writers_) writer.add_patch(blocks);
   fields_.add_patch(descriptor, blocks, [this](const PatchLocation& location, std::span<const double> values) {
     if (location.level <= finest_level_) write_grid(location, values);
   });
@@ -104,10 +96,11 @@ void PlotfileWriter::add_patch(ConstBytes descriptor, std::span<const std::vecto
 void PlotfileWriter::write_grid(const PatchLocation& location, std::span<const double> values) {
   const Box& cells = topology_.get_cell_box();
   Level& level = levels_[location.level];
+  for (ParticleFileWriter& writer : particle_writers_) writer.write_grid(location.level);
   if (level.grids.empty() || level.data_file.tellp() >= data_file_bytes_) {
-    if (!level.grids.empty()) close_file(level.data_file, directory_);
-    level.data_file =
-        open_file(directory_ / fmt::format("Level_{}", location.level) / get_data_file_name(level.file_count++));
+    if (!level.grids.empty()) close_plotfile_part(level.data_file, directory_);
+    level.data_file = open_plotfile_part(directory_ / fmt::format("Level_{}", location.level) /
+                                         get_data_file_name(level.file_count++));
   }
   Grid& grid = level.grids.emplace_back(Grid{location.position, level.file_count - 1, level.data_file.tellp()});
   for (std::size_t offset = 0; offset < values.size(); offset += cells.count_indices()) {
@@ -125,6 +118,13 @@ void PlotfileWriter::write_headers() {
   const MeshOptions& options = topology_.get_options();
   const int level_count = static_cast<int>(levels_.size());
   if (level_count == 0) throw Error("the --box is outside the domain, and a plotfile needs at least one patch");
+  for (ParticleFileWriter& writer : particle_writers_) writer.write_header();
+  if (!particle_writers_.empty()) {
+    // yt looks for particles only if this file names AMReX.
+    std::ofstream job_info = open_plotfile_part(directory_ / "job_info");
+    job_info << "An AMReX plotfile, written by Nudge.\n";
+    close_plotfile_part(job_info, directory_);
+  }
   std::string ratios;
   std::string domains;
   std::string steps;
@@ -141,7 +141,7 @@ void PlotfileWriter::write_headers() {
     steps += fmt::format("{} ", step_.value);
     cell_sizes += format_axes(cell_size) + "\n";
   }
-  std::ofstream file = open_file(directory_ / "Header");
+  std::ofstream file = open_plotfile_part(directory_ / "Header");
   file << fmt::format("HyperCLaw-V1.1\n{}\n{}\n{}\n{}\n{}\n", variable_names_.size(), fmt::join(variable_names_, "\n"),
                       topology_.get_dimension_count(), time_, level_count - 1);
   // The two zeros select Cartesian coordinates and no boundary data.
@@ -159,13 +159,13 @@ void PlotfileWriter::write_headers() {
     file << fmt::format("Level_{}/Cell\n", level);
     write_level_header(level);
   }
-  close_file(file, directory_);
+  close_plotfile_part(file, directory_);
 }
 
 void PlotfileWriter::write_level_header(int level_index) {
   Level& level = levels_[level_index];
-  close_file(level.data_file, directory_);
-  std::ofstream file = open_file(directory_ / fmt::format("Level_{}/Cell_H", level_index));
+  close_plotfile_part(level.data_file, directory_);
+  std::ofstream file = open_plotfile_part(directory_ / fmt::format("Level_{}/Cell_H", level_index));
   // The version, the file layout, the variable count and the ghost width.
   file << fmt::format("1\n1\n{}\n0\n({} 0\n", variable_names_.size(), level.grids.size());
   for (const Grid& grid : level.grids) file << format_index_box(level_index, grid.position, {1, 1, 1}) << "\n";
@@ -177,7 +177,7 @@ void PlotfileWriter::write_level_header(int level_index) {
     file << fmt::format("\n{},{}\n", level.grids.size(), variable_names_.size());
     for (const Grid& grid : level.grids) file << fmt::format("{},\n", fmt::join(grid.*extremes, ","));
   }
-  close_file(file, directory_);
+  close_plotfile_part(file, directory_);
 }
 
 std::string PlotfileWriter::format_index_box(int level, const Index& lower_patch, const Index& patch_counts) const {

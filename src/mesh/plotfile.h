@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "mesh/cell_fields.h"
+#include "mesh/plotfile_particles.h"
 
 namespace nudge::mesh {
 
@@ -60,6 +61,7 @@ class PlotfileWriter {
   double time_;
   int finest_level_ = kMaxLevel;
   std::vector<Level> levels_;
+  std::vector<ParticleFileWriter> particle_writers_;
 };
 
 }  // namespace nudge::mesh

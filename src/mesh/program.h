@@ -97,6 +97,10 @@ struct Program {
   Scope open_scope;
   /// Appended before the open subcycle's first flux correction.
   std::unique_ptr<Operation> prediction_start;
+  /// Appended after the body of the open subcycle: to each substep once finer neighbors have their ghost values, and
+  /// after the last substep.
+  std::vector<std::unique_ptr<Operation>> substep_end_operations;
+  std::vector<std::unique_ptr<Operation>> subcycle_end_operations;
 
   // Set by compile.
   std::vector<std::pair<std::string, TaskFunction>> task_types;

@@ -220,6 +220,12 @@ std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction r
   return ReductionKey{stage.step, std::uint64_t{stage.descriptor.reduction_rounds[reduction.index].latest} - 1};
 }
 
+ReductionKey get_private_reduction_key(const PatchStage& stage) {
+  const Cursor& cursor = stage.get_cursor();
+  return {stage.step,
+          std::uint64_t{1} << 62U | std::uint64_t{cursor.branch_count} << kOperationBitCount | cursor.operation};
+}
+
 void declare_scalars(const PatchStage& stage, StageBuilder& builder) {
   if (!stage.program.scalars.empty()) builder.contributes(kScalarRound, ReductionOperator::kMax, Lifetime::kPersistent);
 }
@@ -241,6 +247,13 @@ std::size_t count_contributed_values(const PatchStage& stage) {
     value_count += stage.program.reductions[reduction.index].size;
   }
   return value_count;
+}
+
+std::size_t find_contribution_offset(const PatchStage& stage, Reduction reduction) {
+  std::size_t offset = 0;
+  for (auto earlier = stage.get_operation().accesses.contributed_reductions.begin(); *earlier != reduction; ++earlier)
+    offset += stage.program.reductions[earlier->index].size;
+  return offset;
 }
 
 void reset_contributions(const PatchStage& stage, std::vector<double>& values) {

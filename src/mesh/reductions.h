@@ -40,6 +40,8 @@ void compile_reductions(Program& program);
 
 /// The result that awaits gives. Empty while a lagged reduction has its initial value.
 [[nodiscard]] std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction);
+/// For one reduction that the library needs in this execution of the operation. No declared reduction has that key.
+[[nodiscard]] ReductionKey get_private_reduction_key(const PatchStage& stage);
 void declare_awaits(const PatchStage& stage, StageBuilder& builder);
 
 /// For the task that calls submit_scalars.
@@ -48,6 +50,8 @@ void declare_scalars(const PatchStage& stage, StageBuilder& builder);
 void submit_scalars(const PatchStage& stage, TaskContext& task);
 
 [[nodiscard]] std::size_t count_contributed_values(const PatchStage& stage);
+/// The number of those values that precede the elements of `reduction`.
+[[nodiscard]] std::size_t find_contribution_offset(const PatchStage& stage, Reduction reduction);
 /// Sets `values` to the identities of the elements of all contributed reductions, in order.
 void reset_contributions(const PatchStage& stage, std::vector<double>& values);
 void combine_contributions(const PatchStage& stage, std::span<const double> values, std::span<double> totals);

@@ -154,8 +154,12 @@ void SimulationBase::add_subcycle(const Body& body) {
   body();
   program_->prediction_start.reset();
   program_->append_operation(std::move(midpoint));
+  for (auto& operation : std::exchange(program_->substep_end_operations, {}))
+    program_->append_operation(std::move(operation));
   program_->add_operation<EndSubstepOperation>();
   program_->open_scope = outer_scope;
+  for (auto& operation : std::exchange(program_->subcycle_end_operations, {}))
+    program_->append_operation(std::move(operation));
 }
 
 }  // namespace nudge::mesh

@@ -75,12 +75,14 @@ RecordSelection select_mesh_records(const ExportTarget& target, const mesh::Conf
     throw_error("--box, --level and --field need a run of the mesh library");
   }
   RecordSelection selection;
-  const mesh::StoredIndices fields = mesh::find_stored_indices(configuration, "amr.field.");
+  mesh::StoredIndices fields = mesh::find_stored_indices(configuration, "amr.particles.");
+  for (const auto& [name, index] : mesh::find_stored_indices(configuration, "amr.field."))
+    fields[name] = mesh::get_current_block({static_cast<std::uint32_t>(index)});
   for (const std::string& name : target.field_names) {
     if (!fields.contains(name)) {
       throw_error("the run stores no field '{}'. It has: {}", name, fmt::join(std::views::keys(fields), ", "));
     }
-    selection.blocks.push_back(mesh::get_current_block({static_cast<std::uint32_t>(fields.at(name))}));
+    selection.blocks.push_back(static_cast<BlockId>(fields.at(name)));
   }
   const mesh::Topology topology = mesh::read_topology(configuration);
   if (!target.box.empty()) check_export_box(target.box, topology.get_dimension_count());

@@ -23,9 +23,11 @@ std::filesystem::path get_plotfile_directory(const ExportTarget& target) {
 }
 
 mesh::Configuration select_fields(mesh::Configuration configuration, const std::vector<std::string>& field_names) {
-  for (const auto& [name, index] : mesh::find_stored_indices(configuration, "amr.field.")) {
-    if (field_names.empty() || std::ranges::count(field_names, name) > 0) continue;
-    configuration.erase(fmt::format("amr.field.{}.name", index));
+  for (const char* prefix : {"amr.field.", "amr.particles."}) {
+    for (const auto& [name, index] : mesh::find_stored_indices(configuration, prefix)) {
+      if (field_names.empty() || std::ranges::count(field_names, name) > 0) continue;
+      configuration.erase(fmt::format("{}{}.name", prefix, index));
+    }
   }
   return configuration;
 }

@@ -29,6 +29,7 @@ class Nudge(CMakePackage):
     depends_on("lz4")
     depends_on("nlohmann-json@3.11:")
     depends_on("openssl@3:")
+    depends_on("random123@1.14:", type="build")
     depends_on("spdlog@1.10:1.12")
     depends_on("tomlplusplus@3")
     depends_on("xxhash@0.8:")

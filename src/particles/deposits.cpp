@@ -1,0 +1,116 @@
+#include "particles/deposits.h"
+
+#include <cmath>
+
+namespace nudge::mesh {
+namespace {
+
+double get_weighted_volume(const FieldSpec& field, const PatchGeometry& geometry, const Index& cell) {
+  return geometry.get_cell_volume() * (field.volume_weight ? get_volume_weight(field, geometry, cell) : 1);
+}
+
+/// Calls function(CellDeposit) for the nonzero amounts, except those of the patch's cells if `skips_own_cells`.
+template <typename Function>
+void for_each_amount(const PatchStage& stage, const DepositTarget& target, const double* amounts, bool skips_own_cells,
+                     const Function& function) {
+  const FieldSpec& spec = stage.program.fields[target.field.index];
+  const PatchGeometry geometry = stage.get_geometry();
+  const Box box = target.get_box(stage.program);
+  const InputView view = make_view(amounts, box);
+  for (int component = 0; component < spec.component_count; ++component) {
+    get_layer(box, 0, 0).for_each_index([&](Index cell) {
+      const bool skips_row = skips_own_cells && spec.owned_box.contains_index(cell);
+      const double* row = view.get_address(cell, component);
+      for (cell[0] = box.lower[0]; cell[0] < box.upper[0]; ++cell[0]) {
+        if (skips_row && cell[0] == 0) cell[0] = spec.owned_box.upper[0];
+        if (cell[0] == box.upper[0] || row[cell[0]] == 0) continue;
+        function(CellDeposit{geometry.get_cell_center(cell), row[cell[0]], static_cast<std::uint32_t>(component),
+                             static_cast<std::uint16_t>(target.field.index), static_cast<std::int8_t>(geometry.level)});
+      }
+    });
+  }
+}
+
+}  // namespace
+
+OutputView open_deposit_field(const PatchStage& stage, TaskContext& task, Field field) {
+  const FieldSpec& spec = stage.program.fields[field.index];
+  const BlockId block = get_current_block(field);
+  return view_field(spec, task.read_block(block).empty()
+                              ? task.resize_block(block, spec.get_size_bytes(), spec.lifetime)
+                              : task.write_block(block));
+}
+
+void apply_own_amounts(const PatchStage& stage, TaskContext& task, const DepositTarget& target, const double* amounts) {
+  const FieldSpec& spec = stage.program.fields[target.field.index];
+  const PatchGeometry geometry = stage.get_geometry();
+  const InputView source = make_view(amounts, target.get_box(stage.program));
+  const OutputView values = open_deposit_field(stage, task, target.field);
+  const double inverse_volume = 1 / geometry.get_cell_volume();
+  const int row_size = spec.owned_box.upper[0];
+  for (int component = 0; component < spec.component_count; ++component) {
+    get_layer(spec.owned_box, 0, 0).for_each_index([&](Index cell) {
+      const double* amount_row = source.get_address(cell, component);
+      double* row = values.get_address(cell, component);
+      if (target.replaces_field) std::fill_n(row, row_size, 0.0);
+      if (!spec.volume_weight) {
+        for (int i = 0; i < row_size; ++i) row[i] += amount_row[i] * inverse_volume;
+        return;
+      }
+      for (; cell[0] < row_size; ++cell[0])
+        row[cell[0]] += amount_row[cell[0]] / get_weighted_volume(spec, geometry, cell);
+    });
+  }
+}
+
+void route_ghost_amounts(const PatchStage& stage, const DepositTarget& target, const double* amounts,
+                         ParticleRouter& router) {
+  for_each_amount(stage, target, amounts, true, [&](const CellDeposit& deposit) { router.route_deposit(deposit); });
+}
+
+void defer_amounts(const PatchStage& stage, const DepositTarget& target, const double* amounts, Parcel& parcel) {
+  for_each_amount(stage, target, amounts, false,
+                  [&](const CellDeposit& deposit) { parcel.add_deposit(deposit, Delivery::kInTransit); });
+}
+
+void apply_deposits(const PatchStage& stage, TaskContext& task, std::span<const CellDeposit> deposits) {
+  if (deposits.empty()) return;
+  const PatchGeometry geometry = stage.get_geometry();
+  const Index& level_shifts = stage.program.topology.get_level_shifts();
+  const Point inverse_cell_size{1 / geometry.cell_size[0], 1 / geometry.cell_size[1], 1 / geometry.cell_size[2]};
+  OutputView values;
+  int open_field_index = -1;
+  for (const CellDeposit& deposit : deposits) {
+    const FieldSpec& spec = stage.program.fields[deposit.field_index];
+    if (std::exchange(open_field_index, deposit.field_index) != deposit.field_index)
+      values = open_deposit_field(stage, task, {deposit.field_index});
+    Box cells = get_cell_box({});
+    double upper_share = 0;  // Of the next cell along the twisted axis.
+    for (int axis = 0; axis < geometry.dimension_count; ++axis) {
+      const int cell_count = geometry.patch_shape[axis];
+      const double center = (deposit.center[axis] - geometry.lower[axis]) * inverse_cell_size[axis];
+      const int width = 1 << std::max(geometry.level - deposit.level, 0) * level_shifts[axis];
+      if (axis == deposit.twisted_axis) {
+        const double below = std::floor(center - 0.5);
+        upper_share = center - 0.5 - below;
+        cells.lower[axis] = (static_cast<int>(below) + cell_count) % cell_count;
+      } else {
+        cells.lower[axis] = std::clamp(static_cast<int>(center - 0.5 * (width - 1)), 0, cell_count - 1);
+      }
+      cells.upper[axis] = std::min(cells.lower[axis] + width, cell_count);
+    }
+    const double amount = deposit.amount / static_cast<double>(cells.count_indices());
+    const auto add_amount = [&](const Index& cell, double part) {
+      *values.get_address(cell, static_cast<int>(deposit.component)) +=
+          part / get_weighted_volume(spec, geometry, cell);
+    };
+    cells.for_each_index([&](Index cell) {
+      add_amount(cell, amount - upper_share * amount);
+      if (upper_share == 0) return;
+      cell[deposit.twisted_axis] = (cell[deposit.twisted_axis] + 1) % geometry.patch_shape[deposit.twisted_axis];
+      add_amount(cell, upper_share * amount);
+    });
+  }
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,73 @@
+// Brings particles and deposits to the patches that hold their positions. See journal/particles.md.
+//
+// A stage has a fixed number of rounds. In each, a patch sends one parcel over each face and one to itself. A last task
+// collects what has arrived in any round. A global maximum tells whether particles need another stage.
+#pragma once
+
+#include "particles/deposits.h"
+
+namespace nudge::mesh {
+
+/// What one kernel changes.
+struct ParticleOutputs {
+  std::vector<const SpeciesData*> species;
+  std::vector<DepositTarget> deposits;
+  bool moves_particles = false;
+  BlockId transit_block = 0;  ///< A parcel of what is still in transit between two stages.
+};
+
+/// The part of a stage that the kernel and the later stages of its exchange share.
+class ExchangeOperation : public Operation {
+ public:
+  using Operation::Operation;
+
+  void compile(Program& program) override;
+  [[nodiscard]] bool can_prefetch() const final { return false; }
+
+ protected:
+  struct ExchangePlan {
+    int round_count = 1;
+    LinkSet links;  ///< Those that carry parcels.
+    /// Every deposit arrives, and every particle is followed until it has. Otherwise the patches keep what is left.
+    bool is_final = true;
+  };
+
+  /// Enough for a particle that moves less than a patch, on nearly every path.
+  [[nodiscard]] int count_usual_rounds(const Program& program) const;
+  [[nodiscard]] static LinkSet select_face_links(const PatchStage& stage);
+  /// The task added last must be that of round 0, which calls route_inputs.
+  void declare_exchange(const PatchStage& stage, StageBuilder& builder) const;
+  StageBuilder& add_first_round(StageBuilder& builder) const {
+    return builder.add_task(round_task_, 0, TaskKind::kCommunication);
+  }
+  /// Sets the operation_state to the round count of a further stage, or clears it.
+  void plan_further_stage(PatchStage& stage, const StageOutcome& outcome) const;
+
+ private:
+  [[nodiscard]] virtual const ParticleOutputs& get_outputs() const = 0;
+  [[nodiscard]] virtual ExchangePlan get_plan(const PatchStage& stage) const = 0;
+  virtual void route_inputs(const PatchStage& stage, TaskContext& task, ParticleRouter& router) const = 0;
+  /// For the task that calls store_species.
+  virtual void declare_residents(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
+  /// Stores the particles that have stayed in the patch, followed by `arrivals`.
+  virtual void store_species(const PatchStage& stage, TaskContext& task, const SpeciesData& species,
+                             std::vector<ConstBytes> arrivals) const = 0;
+
+  /// Calls function(peer, tag, link_index) for the parcels of `round`. The patch's own has no link_index.
+  template <typename Function>
+  void for_each_parcel(const PatchStage& stage, const ExchangePlan& plan, int round, bool is_received,
+                       const Function& function) const;
+  [[nodiscard]] bool counts_remaining_rounds(const ExchangePlan& plan) const {
+    return plan.is_final && get_outputs().moves_particles;
+  }
+  void run_round(const PatchStage& stage, TaskContext& task) const;
+  void collect_arrivals(const PatchStage& stage, TaskContext& task) const;
+
+  TaskType round_task_ = 0;
+  TaskType collect_task_ = 0;
+};
+
+/// Appends what must follow the kernel that has `outputs`: at once, or at the ends of its substep and subcycle.
+void add_later_exchanges(Program& program, const std::string& kernel_name, const ParticleOutputs& outputs);
+
+}  // namespace nudge::mesh

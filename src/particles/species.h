@@ -1,0 +1,85 @@
+// A species of particles as patch data: its block, its ids, and how it follows regrids and --from.
+#pragma once
+
+#include "mesh/patch_stage.h"
+#include "mesh/stored_particles.h"
+#include "nudge/mesh_particles.h"
+
+namespace nudge::mesh {
+
+/// A task has two messages per species, and 28 tags.
+inline constexpr int kMaxSpeciesCount = 12;
+
+/// Issues the ids of one task. An id is a counter, times the number of patches that the finest level could have, plus
+/// the first of those that the patch covers. A patch inherits the largest counter of its predecessors.
+class ParticleIdSource {
+ public:
+  /// The task takes every `stride`-th counter from `first_counter` on.
+  ParticleIdSource(const PatchStage& stage, std::uint64_t first_counter, std::uint64_t stride);
+
+  /// Throws Error if the ids are exhausted.
+  [[nodiscard]] ParticleId issue_id();
+  /// Above all counters that were used. 0 if none was.
+  [[nodiscard]] std::uint64_t get_end_counter() const { return end_counter_; }
+
+ private:
+  std::uint64_t slot_ = 0;
+  std::uint64_t slot_count_ = 1;
+  std::uint64_t next_counter_;
+  std::uint64_t stride_;
+  std::uint64_t end_counter_ = 0;
+};
+
+class SpeciesData final : public PatchData, public StoredSpecies {
+ public:
+  /// Throws Error if `options` are invalid.
+  SpeciesData(const Program& program, std::string species_name, detail::SpeciesOptions options);
+
+  void reserve_blocks(Program& program) override;
+  [[nodiscard]] std::vector<BlockId> list_blocks() const override { return {block}; }
+  void describe_blocks(Configuration& configuration) const override { add_to_configuration(configuration); }
+  void initialize_patch(const EditedPatch& patch) const override;
+  void split_parent(const EditedPatch& parent, const EditedPatch& child) const override;
+  [[nodiscard]] std::vector<std::byte> pack_child(const PatchStage& stage, const TaskContext& task) const override;
+  void merge_children(std::span<const PackedChild> children, PatchEditor& first_child,
+                      const EditedPatch& parent) const override;
+  [[nodiscard]] DataConversion plan_conversion(const Configuration& former) const override;
+
+  /// Replaces the block by `parts`, which must not lie in it. `Target` is TaskContext or PatchEditor.
+  template <typename Target>
+  void store_particles(Target& target, std::span<const ConstBytes> parts, std::uint64_t id_counter) const {
+    std::size_t total_bytes = sizeof(id_counter);
+    for (const ConstBytes part : parts) total_bytes += part.size();
+    // Otherwise the former bytes would be copied first.
+    target.resize_block(block, 0, Lifetime::kPersistent);
+    const MutableBytes bytes = target.resize_block(block, total_bytes, Lifetime::kPersistent);
+    std::byte* next = bytes.data();
+    for (const ConstBytes part : parts) next = std::ranges::copy(part, next).out;
+    view_as<std::uint64_t>(bytes).back() = id_counter;
+  }
+  /// The compiler leaves any bytes there, but stored bytes are compared.
+  void clear_padding(MutableBytes particles) const {
+    for (const std::size_t padding_offset : padding_offsets_) {
+      for (std::size_t offset = padding_offset; offset < particles.size(); offset += size_bytes) particles[offset] = {};
+    }
+  }
+  /// Its id, species and position, for an error message.
+  [[nodiscard]] std::string describe_particle(const std::byte* particle) const;
+
+  std::uint32_t index = 0;
+  std::uint64_t seed = 0;
+  std::function<ParticleFate(std::byte*, const FaceCrossing&)> wall;
+  std::function<ParticleFate(std::byte*, const FaceCrossing&)> connection;
+  ParticleFunction initializer;
+
+ private:
+  void check_members(const Program& program, const std::vector<std::byte>& value_mask) const;
+
+  std::vector<std::size_t> padding_offsets_;
+};
+
+[[nodiscard]] std::vector<SpeciesData*> list_species(const Program& program);
+/// Throws Error if the handle is not of `program`.
+[[nodiscard]] SpeciesData& find_species(const Program& program, std::uint32_t index);
+
+}  // namespace nudge::mesh
