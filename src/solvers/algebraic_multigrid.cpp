@@ -1,7 +1,6 @@
 #include "solvers/algebraic_multigrid.h"
 
 #include <numeric>
-#include <set>
 
 namespace nudge::mesh {
 namespace {
@@ -12,8 +11,80 @@ constexpr double kStrengthThreshold = 0.25;
 constexpr double kInaccurateDiagonalShare = 1e-10;
 /// Below this share it belongs to a null space, or to a mode whose rounding errors would swamp all others.
 constexpr double kNullDiagonalShare = 1e-24;
-/// Further levels would be mostly fixed rows.
-constexpr std::size_t kFixedRowsPerRemainingRow = 4;
+
+/// Compressed sparse rows.
+struct SparseRows {
+  [[nodiscard]] int count_rows() const { return static_cast<int>(starts.size()) - 1; }
+  [[nodiscard]] std::span<const int> get_columns(int row) const {
+    return std::span(columns).subspan(starts[row], starts[row + 1] - starts[row]);
+  }
+  template <typename Function>
+  void for_each_entry(int row, Function&& function) const {
+    for (int entry = starts[row], end = starts[row + 1]; entry < end; ++entry) function(columns[entry], values[entry]);
+  }
+  void append_entry(int column, double value) {
+    columns.push_back(column);
+    values.push_back(value);
+  }
+  /// Adds to the last row. `positions` has each column's latest entry, or -1.
+  void accumulate_entry(int column, double value, std::vector<int>& positions) {
+    if (positions[column] >= starts.back()) {
+      values[positions[column]] += value;
+    } else {
+      positions[column] = static_cast<int>(columns.size());
+      append_entry(column, value);
+    }
+  }
+  void end_row() { starts.push_back(static_cast<int>(columns.size())); }
+  void pack_rows(ArrayPacker& packer) const {
+    packer.append_array(starts);
+    packer.append_array(columns);
+    packer.append_array(values);
+  }
+
+  std::vector<int> starts{0};
+  std::vector<int> columns;
+  std::vector<double> values;
+};
+
+struct PackedRows {
+  explicit PackedRows(ArrayUnpacker& unpacker)
+      : starts(unpacker.read_array<int>()), columns(unpacker.read_array<int>()), values(unpacker.read_array()) {}
+
+  [[nodiscard]] double multiply_row(std::size_t row, std::span<const double> vector) const {
+    double sum = 0;
+    for (int entry = starts[row]; entry < starts[row + 1]; ++entry) sum += values[entry] * vector[columns[entry]];
+    return sum;
+  }
+
+  std::span<const int> starts;
+  std::span<const int> columns;
+  std::span<const double> values;
+};
+
+struct LevelMatrix {
+  SparseRows off_diagonals;
+  std::vector<double> diagonals;
+  std::vector<double> magnitudes;  ///< The weighted sum of the finest level's diagonals under each row.
+  std::vector<double> row_sums;    ///< Without the rounding errors of the diagonals.
+};
+
+/// visit_entries(add) must call add(row, column, value) for each entry, the same each time.
+template <typename Visitor>
+SparseRows sort_into_rows(std::size_t row_count, const Visitor& visit_entries) {
+  SparseRows rows;
+  rows.starts.resize(row_count + 1);
+  visit_entries([&](int row, int, double) { ++rows.starts[row + 1]; });
+  std::partial_sum(rows.starts.begin(), rows.starts.end(), rows.starts.begin());
+  rows.columns.resize(rows.starts.back());
+  rows.values.resize(rows.starts.back());
+  std::vector<int> ends = rows.starts;
+  visit_entries([&](int row, int column, double value) {
+    rows.columns[ends[row]] = column;
+    rows.values[ends[row]++] = value;
+  });
+  return rows;
+}
 
 SparseRows transpose_rows(const SparseRows& rows, int column_count) {
   return sort_into_rows(column_count, [&](const auto& add_entry) {
@@ -36,10 +107,10 @@ SparseRows select_strong_entries(const SparseRows& matrix) {
   return strong;
 }
 
-enum class PointKind : std::uint8_t { kUndecided, kFine, kCoarse, kFixed };
+enum class PointKind : std::uint8_t { kUndecided, kFine, kCoarse };
 
 /// Repeatedly makes coarse the point on which most others depend, and those others fine.
-std::vector<PointKind> select_coarse_points(const SparseRows& strong, std::span<const int> fixed_rows) {
+std::vector<PointKind> select_coarse_points(const SparseRows& strong) {
   const int row_count = strong.count_rows();
   const SparseRows dependents = transpose_rows(strong, row_count);
   std::vector<PointKind> kinds(row_count, PointKind::kUndecided);
@@ -54,17 +125,6 @@ std::vector<PointKind> select_coarse_points(const SparseRows& strong, std::span<
     top_priority = std::max(top_priority, priority);
   };
   for (int point = 0; point < row_count; ++point) raise_priority(point, dependents.get_columns(point).size());
-  const auto make_dependents_fine = [&](int point) {
-    for (const int dependent : dependents.get_columns(point)) {
-      if (kinds[dependent] != PointKind::kUndecided) continue;
-      kinds[dependent] = PointKind::kFine;
-      for (const int other : strong.get_columns(dependent)) {
-        if (kinds[other] == PointKind::kUndecided) raise_priority(other, 1);
-      }
-    }
-  };
-  for (const int point : fixed_rows) kinds[point] = PointKind::kCoarse;
-  for (const int point : fixed_rows) make_dependents_fine(point);
   while (top_priority > 0) {
     auto& [queue, position] = queues[top_priority];
     if (position == queue.size()) {
@@ -74,7 +134,13 @@ std::vector<PointKind> select_coarse_points(const SparseRows& strong, std::span<
     const int point = queue[position++];
     if (kinds[point] != PointKind::kUndecided) continue;
     kinds[point] = PointKind::kCoarse;
-    make_dependents_fine(point);
+    for (const int dependent : dependents.get_columns(point)) {
+      if (kinds[dependent] != PointKind::kUndecided) continue;
+      kinds[dependent] = PointKind::kFine;
+      for (const int other : strong.get_columns(dependent)) {
+        if (kinds[other] == PointKind::kUndecided) raise_priority(other, 1);
+      }
+    }
   }
   std::ranges::replace(kinds, PointKind::kUndecided, PointKind::kFine);
   return kinds;
@@ -167,8 +233,8 @@ LevelMatrix create_coarse_matrix(const LevelMatrix& matrix, const SparseRows& we
     matrix.off_diagonals.for_each_entry(row, add_term);
   }
   const SparseRows restriction = transpose_rows(weights, coarse_count);
-  LevelMatrix coarse;
-  coarse.diagonals = coarse.magnitudes = coarse.row_sums = std::vector<double>(coarse_count);
+  LevelMatrix coarse{
+      {}, std::vector<double>(coarse_count), std::vector<double>(coarse_count), std::vector<double>(coarse_count)};
   const std::vector<double> constant_image = compute_constant_image(matrix, weights);
   std::ranges::fill(positions, -1);
   for (int row = 0; row < coarse_count; coarse.off_diagonals.end_row(), ++row) {
@@ -190,21 +256,38 @@ LevelMatrix create_coarse_matrix(const LevelMatrix& matrix, const SparseRows& we
   return coarse;
 }
 
+LevelMatrix assemble_matrix(std::span<const double> masses, std::span<const Coupling> couplings) {
+  const SparseRows terms = sort_into_rows(masses.size(), [&](const auto& add_entry) {
+    for (const auto& [row, column, conductance] : couplings) {
+      if (row != column && conductance > 0) add_entry(row, column, conductance);
+    }
+  });
+  LevelMatrix matrix{.diagonals = {masses.begin(), masses.end()}, .row_sums = {masses.begin(), masses.end()}};
+  std::vector<int> positions(masses.size(), -1);
+  for (int row = 0; row < terms.count_rows(); matrix.off_diagonals.end_row(), ++row) {
+    terms.for_each_entry(row, [&](int column, double conductance) {
+      matrix.diagonals[row] += conductance;
+      matrix.off_diagonals.accumulate_entry(column, -conductance, positions);
+    });
+  }
+  matrix.magnitudes = matrix.diagonals;
+  return matrix;
+}
+
 }  // namespace
 
-LevelMatrix pack_algebraic_hierarchy(LevelMatrix matrix, std::span<int> fixed_rows, ArrayPacker& packer) {
-  const std::size_t fixed_count = std::set(fixed_rows.begin(), fixed_rows.end()).size();
+void pack_algebraic_hierarchy(std::span<const double> masses, std::span<const Coupling> couplings,
+                              ArrayPacker& packer) {
   // A point without couplings is fine, and the smoother solves its equation. So the last level has only such points.
-  while (matrix.diagonals.size() > fixed_count + fixed_count / kFixedRowsPerRemainingRow) {
+  for (LevelMatrix matrix = assemble_matrix(masses, couplings); !matrix.diagonals.empty();) {
     const SparseRows strong = select_strong_entries(matrix.off_diagonals);
-    std::vector<PointKind> kinds = select_coarse_points(strong, fixed_rows);
+    std::vector<PointKind> kinds = select_coarse_points(strong);
     complete_coarse_points(strong, kinds);
     std::vector<int> order(kinds.size());
     std::iota(order.begin(), order.end(), 0);
     const auto is_coarse = [&](int row) { return kinds[row] == PointKind::kCoarse; };
     const auto coarse_count =
         static_cast<int>(std::stable_partition(order.begin(), order.end(), is_coarse) - order.begin());
-    if (coarse_count == matrix.count_rows()) break;
     std::vector<int> coarse_indices(kinds.size(), -1);
     for (int index = 0; index < coarse_count; ++index) coarse_indices[order[index]] = index;
     std::vector<double> inverse_diagonals(kinds.size());
@@ -212,9 +295,6 @@ LevelMatrix pack_algebraic_hierarchy(LevelMatrix matrix, std::span<int> fixed_ro
       const double diagonal = matrix.diagonals[row];
       if (diagonal > kNullDiagonalShare * matrix.magnitudes[row]) inverse_diagonals[row] = 1 / diagonal;
     }
-    for (const int row : fixed_rows) kinds[row] = PointKind::kFixed;
-    std::erase_if(order, [&](int row) { return kinds[row] == PointKind::kFixed; });
-    for (int& row : fixed_rows) row = coarse_indices[row];
     const SparseRows weights = create_interpolation(matrix, strong, coarse_indices);
     packer.append_value(coarse_count);
     packer.append_array(order);
@@ -224,12 +304,9 @@ LevelMatrix pack_algebraic_hierarchy(LevelMatrix matrix, std::span<int> fixed_ro
     weights.pack_rows(packer);
     matrix = create_coarse_matrix(matrix, weights, coarse_count);
   }
-  return matrix;
 }
 
-bool run_algebraic_cycle(ArrayUnpacker hierarchy, std::span<const double> sources, std::span<double> values,
-                         const RemainderSolver& solve_remainder) {
-  if (hierarchy.is_at_end()) return solve_remainder(sources, values);
+void run_algebraic_cycle(ArrayUnpacker hierarchy, std::span<const double> sources, std::span<double> values) {
   const int coarse_count = hierarchy.read_value<int>();
   const auto order = hierarchy.read_array<int>();
   const auto diagonals = hierarchy.read_array();
@@ -242,7 +319,7 @@ bool run_algebraic_cycle(ArrayUnpacker hierarchy, std::span<const double> source
     }
   };
   relax_rows(order);
-  if (coarse_count == 0) return true;
+  if (coarse_count == 0) return;
   std::vector<double> coarse_sources(coarse_count);
   std::vector<double> coarse_values(coarse_count);
   for (std::size_t row = 0; row < values.size(); ++row) {
@@ -251,12 +328,10 @@ bool run_algebraic_cycle(ArrayUnpacker hierarchy, std::span<const double> source
       coarse_sources[weights.columns[entry]] += weights.values[entry] * residual;
     }
   }
-  if (!run_algebraic_cycle(hierarchy, coarse_sources, coarse_values, solve_remainder)) return false;
+  run_algebraic_cycle(hierarchy, coarse_sources, coarse_values);
   for (std::size_t row = 0; row < values.size(); ++row) values[row] += weights.multiply_row(row, coarse_values);
-  const std::size_t fine_count = values.size() - coarse_count;
-  relax_rows(order.last(fine_count));
-  relax_rows(order.first(order.size() - fine_count));
-  return true;
+  relax_rows(order.subspan(coarse_count));
+  relax_rows(order.first(coarse_count));
 }
 
 }  // namespace nudge::mesh

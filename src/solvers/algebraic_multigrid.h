@@ -2,21 +2,25 @@
 // refinement, connection of roots and anisotropy.
 #pragma once
 
-#include <functional>
+#include <span>
+#include <vector>
 
-#include "solvers/sparse_matrix.h"
+#include "solvers/packed_arrays.h"
 
 namespace nudge::mesh {
 
-/// Packs the levels of `matrix`. `fixed_rows`, which may repeat, are neither coarsened nor smoothed. If there are any,
-/// the levels end when few other rows remain. Returns the remaining matrix, and sets `fixed_rows` to their rows in it.
-LevelMatrix pack_algebraic_hierarchy(LevelMatrix matrix, std::span<int> fixed_rows, ArrayPacker& packer);
+/// A term conductance * (u[row] - u[column]) of equation `row`.
+struct Coupling {
+  int row = 0;
+  int column = 0;
+  double conductance = 0;
+};
 
-/// Sets the values of the remaining matrix, or returns false to abandon the cycle.
-using RemainderSolver = std::function<bool(std::span<const double> sources, std::span<double> values)>;
+/// Packs the hierarchy for the symmetric matrix with the terms masses[row] * u[row] and `couplings`, which may repeat.
+/// The matrix may be singular.
+void pack_algebraic_hierarchy(std::span<const double> masses, std::span<const Coupling> couplings, ArrayPacker& packer);
 
-/// Improves `values`, which must be 0 in fixed rows, by one V-cycle. Returns false if it was abandoned.
-bool run_algebraic_cycle(ArrayUnpacker hierarchy, std::span<const double> sources, std::span<double> values,
-                         const RemainderSolver& solve_remainder = {});
+/// Improves `values` by one V-cycle.
+void run_algebraic_cycle(ArrayUnpacker hierarchy, std::span<const double> sources, std::span<double> values);
 
 }  // namespace nudge::mesh

@@ -132,10 +132,6 @@ void GatherTree::declare_received_records(StageBuilder& builder) const {
   for (const std::uint64_t child : children_) builder.receives({child}, tag_);
 }
 
-void GatherTree::declare_merge(StageBuilder& builder) const { declare_received_records(builder.sends(parent_, tag_)); }
-
-void GatherTree::declare_split(StageBuilder& builder) const { declare_answer(builder.receives(parent_, tag_ + 1)); }
-
 void GatherTree::declare_answer(StageBuilder& builder) const {
   declare_received_records(builder.sends(patch_, tag_ + 1));
   for (const std::uint64_t child : children_) builder.sends({child}, tag_ + 1);
@@ -172,19 +168,6 @@ void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord>
       if (index > 0) end += records[index].child_count;
     }
     send_bytes(task, receiver == 0 ? patch_ : PatchId{children_[receiver - 1]}, tag_ + 1, message.get_bytes());
-  }
-}
-
-void GatherTree::send_child_replies(TaskContext& task, const ArrayPacker& common,
-                                    std::span<const std::vector<double>> arrays) const {
-  ArrayPacker message;
-  for (std::size_t index = 0; index < arrays.size(); ++index) {
-    const PatchId receiver = index == 0 ? patch_ : PatchId{children_[index - 1]};
-    message.clear();
-    message.append_array(common.get_bytes());
-    append_header(message, receiver, 0, 1 + arrays[index].size());
-    message.append_array(arrays[index]);
-    send_bytes(task, receiver, tag_ + 1, message.get_bytes());
   }
 }
 

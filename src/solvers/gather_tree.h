@@ -63,10 +63,6 @@ class GatherTree {
     tree.children_ = {};
     return tree;
   }
-  [[nodiscard]] GatherTree get_subtree_if_inner() const { return is_inner() ? get_subtree() : *this; }
-  /// For its task that receives the subtree's records and sends its own upwards, and for that which does the reverse.
-  void declare_merge(StageBuilder& builder) const;
-  void declare_split(StageBuilder& builder) const;
   /// For a leaf, instead of send_record and receive_reply: the root sees several patches.
   void send_records(TaskContext& task, std::span<const std::pair<PatchId, ArrayPacker>> records) const;
   [[nodiscard]] std::vector<ArrayUnpacker> receive_replies(const TaskContext& task) const;
@@ -85,6 +81,8 @@ class GatherTree {
 
   /// For the root's task that calls receive_records and send_replies.
   void declare_answer(StageBuilder& builder) const;
+  /// For one that calls only receive_records.
+  void declare_received_records(StageBuilder& builder) const;
   /// Returns the records of all patches, in an order that depends only on the mesh.
   [[nodiscard]] std::vector<GatheredRecord> receive_records(const TaskContext& task) const;
   template <typename Summary>
@@ -96,16 +94,12 @@ class GatherTree {
   /// Each patch gets `common`, and its record's equal part of each of `arrays`. Without those, `records` may be empty.
   void send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
                     std::span<const std::vector<double>> arrays) const;
-  /// As send_replies, if each child has sent one record: the root's own array, and then that of each child.
-  void send_child_replies(TaskContext& task, const ArrayPacker& common,
-                          std::span<const std::vector<double>> arrays) const;
 
   /// For the task that calls receive_reply.
   void declare_reply(StageBuilder& builder) const;
   [[nodiscard]] GatherReply receive_reply(TaskContext& task) const;
 
  private:
-  void declare_received_records(StageBuilder& builder) const;
   [[nodiscard]] ArrayUnpacker open_summary(const TaskContext& task, PatchId sender) const {
     return ArrayUnpacker(ArrayUnpacker(task.receive(sender, tag_)).read_array<std::byte>());
   }

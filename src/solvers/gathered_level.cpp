@@ -36,6 +36,16 @@ void pack_level_record(const PatchStage& stage, const Conductances& level,
   record.append_array(interface_weights);
 }
 
+ConstBytes take_level_record(ConstBytes& record) {
+  ArrayUnpacker arrays(record);
+  arrays.read_array<Link>();
+  arrays.read_array();
+  arrays.read_array<Coupling>();
+  arrays.read_array();
+  arrays.read_array();
+  return take_prefix(record, record.size() - arrays.get_unread_bytes().size());
+}
+
 struct GatheredLevel::Equations {
   std::span<const GatheredLink> links;
   std::span<const double> masses;
@@ -79,9 +89,7 @@ void GatheredLevel::pack_system(std::span<const GatheredRecord> records, ArrayPa
   system.append_array(inner_couplings);
   system.append_array(conductances);
   system.append_array(weights);
-  LevelMatrix matrix(masses);
-  matrix.add_couplings(couplings);
-  pack_algebraic_hierarchy(std::move(matrix), {}, system);
+  pack_algebraic_hierarchy(masses, couplings, system);
 }
 
 std::vector<double> GatheredLevel::apply_operator(const Equations& equations, std::span<const double> values) const {

@@ -13,6 +13,9 @@ void pack_level_record(const PatchStage& stage, const Conductances& level,
                        std::span<const double> interface_conductances, std::span<const double> interface_weights,
                        ArrayPacker& record);
 
+/// Removes the links and the arrays of pack_level_record from the front of `record`, and returns them.
+ConstBytes take_level_record(ConstBytes& record);
+
 class GatheredLevel {
  public:
   GatheredLevel(const Topology& topology, const PatchGrid& grid)

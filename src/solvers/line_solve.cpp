@@ -35,8 +35,10 @@ void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuil
     if (tree.is_root()) tree.declare_answer(builder.add_task(solve_task_, index));
   }
   if (const GatherTree tree = this->get_tree(stage); merges_records() && tree.is_inner()) {
-    tree.declare_merge(builder.add_task(merge_task_));
-    tree.declare_split(builder.add_task(split_task_));
+    tree.get_subtree().declare_received_records(builder.add_task(merge_task_));
+    tree.get_upper_tree().declare_record(builder);
+    tree.get_subtree().declare_answer(builder.add_task(split_task_));
+    tree.get_upper_tree().declare_reply(builder);
   }
   builder.add_task(substitute_task_).writes(equations_block_).writes(this->get_result_block());
   for (int index = 0; index < tree_count; ++index) get_own_tree(stage, index).declare_reply(builder);
@@ -45,7 +47,7 @@ void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuil
 template <typename Base, OuterCoupling Coupling>
 GatherTree LineSolve<Base, Coupling>::get_own_tree(const PatchStage& stage, int tree_index) const {
   const GatherTree tree = this->get_tree(stage, tree_index, tree_index);
-  return merges_records() ? tree.get_subtree_if_inner() : tree;
+  return merges_records() && tree.is_inner() ? tree.get_subtree() : tree;
 }
 
 template <typename Base, OuterCoupling Coupling>

@@ -1,6 +1,6 @@
 // The tasks of MultigridSolve that run the cycles, test the true residual and store the solution.
+#include "solvers/gathered_level.h"
 #include "solvers/multigrid_solve.h"
-#include "solvers/subtree_system.h"
 #include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
@@ -19,7 +19,8 @@ void MultigridSolve::end_cycle(const PatchStage& stage, TaskContext& task) const
   const CycleVectors vectors(stage, task, blocks_, get_stage_grid(stage));
   const int last_segment_index = count_cycle_segments(vectors.get_hierarchy().get_gathered_index()) - 1;
   vectors.compute_image(create_trace_receiver(task, get_channel(stage, last_segment_index)));
-  report_direction(stage, task, vectors);
+  ArrayPacker record;
+  report_direction(stage, task, vectors, record);
 }
 
 /// With the constants of the nearly singular planes, and scaled like the iteration's vectors.
@@ -107,11 +108,12 @@ void MultigridSolve::end_test(const PatchStage& stage, TaskContext& task) const 
     return std::span<const double>(trace);
   };
   vectors.compute_image(get_trace);
-  report_direction(stage, task, vectors, {}, std::span(products).subspan(kFirstProjection));
+  ArrayPacker record;
+  report_direction(stage, task, vectors, record, std::span(products).subspan(kFirstProjection));
 }
 
 void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors,
-                                      ConstBytes setup, std::span<const double> test_products) const {
+                                      ArrayPacker& record, std::span<const double> test_products) const {
   const std::span<const double> residual = read_values(task, blocks_.residual);
   const std::span<const double> image = read_values(task, blocks_.image);
   const MutableArray direction = vectors.get_correction(0);
@@ -141,23 +143,96 @@ void MultigridSolve::report_direction(const PatchStage& stage, TaskContext& task
   for (double& product : products) product /= cell_volume;
   if (!status.is_regular)
     sums.direction_integrals = read_properties(stage, task).constant_modes.integrate_planes(direction);
-  ArrayPacker record;
-  record.append_array(setup);
-  const bool has_mode_weights = !setup.empty() && !status.is_regular && !status.is_distributed;
-  record.append_array(has_mode_weights
-                          ? vectors.restrict_sources(read_properties(stage, task).constant_modes.get_weights())
-                          : std::span<const double>());
   // The root combines these into the next residual, so the inner products need no round trip of their own.
   record.append_array(status.has_action(KrylovAction::kCycleOnResidual) ? vectors.get_gathered_sources()
                                                                         : vectors.restrict_sources(residual));
   record.append_array(vectors.restrict_sources(image));
-  get_report_tree(stage).send_summary(task, std::move(sums), &record);
+  get_tree(stage, kCycleRoundTrip).send_summary(task, std::move(sums), &record);
+}
+
+void MultigridSolve::store_gathered_system(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
+                                           std::span<GatheredRecord> records) const {
+  ArrayPacker key;
+  key.append_value(gathered_grid.extents);
+  key.append_value(gathered_grid.axes.to_ulong());
+  std::vector<GatheredRecord> level_records(records.begin(), records.end());
+  std::vector<double> weights;
+  for (GatheredRecord& record : records) {
+    key.append_value(record.patch);
+    key.append_bytes(take_level_record(record.bytes));
+    ArrayUnpacker arrays(record.bytes);
+    append_values(weights, arrays.read_array());
+    record.bytes = arrays.get_unread_bytes();
+  }
+  const auto system = get_cache().get_setup(stage, SetupKind::kGatheredLevel, key, [&] {
+    ArrayPacker packed;
+    GatheredLevel(stage.program.topology, gathered_grid).pack_system(level_records, packed);
+    return packed;
+  });
+  const ConstBytes system_bytes = system->get_bytes(), weight_bytes = std::as_bytes(std::span(weights));
+  const MutableBytes block =
+      task.resize_block(system_block_, system_bytes.size() + weight_bytes.size(), Lifetime::kStep);
+  std::copy_n(weight_bytes.data(), weight_bytes.size(),
+              std::copy_n(system_bytes.data(), system_bytes.size(), block.data()));
+}
+
+void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) const {
+  std::vector<GatheredRecord> records = get_tree(stage, kCycleRoundTrip).receive_records(task);
+  PatchGrid gathered_grid = get_stage_grid(stage);
+  gathered_grid.extents = read_properties(stage, task).level_extents.back();
+  const CycleStatus status = get_status(stage);
+  const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
+  if (status.has_action(KrylovAction::kTestGuess)) store_gathered_system(stage, task, gathered_grid, records);
+  CycleSums sums = get_tree(stage, kCycleRoundTrip).receive_summary<CycleSums>(task);
+  std::vector<double>& direction_means = sums.direction_integrals;
+  std::vector<double> residual;
+  std::vector<double> image;
+  for (const GatheredRecord& record : records) {
+    ArrayUnpacker arrays(record.bytes);
+    append_values(residual, arrays.read_array());
+    append_values(image, arrays.read_array());
+  }
+  ArrayUnpacker state(task.read_block(control_block_));
+  auto control = state.read_value<KrylovControl>();
+  // A test follows the cycle that it tests, and takes a stage too.
+  const int cycle = static_cast<int>(status.cycle) - (status.has_action(KrylovAction::kTestSolution) ? 1 : 0);
+  const bool is_last_stage = get_progress(stage).stage_index + 3 >= kMaxStageCount;
+  const KrylovUpdate update = control.plan_update(
+      name, get_problem().tolerance, is_last_stage ? 0 : get_problem().max_cycle_count,
+      static_cast<KrylovAction>(status.action), cycle, sums.products, get_problem().accepts_unconverged);
+  const std::span<const double> mean_weights = state.read_array();
+  direction_means.resize(mean_weights.size());
+  std::ranges::transform(direction_means, mean_weights, direction_means.begin(), std::multiplies{});
+  std::vector<double> stored_images;
+  append_values(stored_images, state.read_array());
+  stored_images.resize(update.count_slots() * image.size());
+  const std::span<const double> new_image =
+      update.apply_values(image, stored_images, 0, image.size(), -1, residual.data());
+  std::vector<double> residual_sums;
+  if (control.removes_residual_sums() && !status.is_regular) {
+    const std::span<const double> mode_weights = read_values(task, system_block_).last(residual.size());
+    residual_sums = remove_residual_sums(gathered_grid, mean_weights, mode_weights, residual);
+  }
+  store_control(task, control_block_, control, mean_weights, stored_images);
+
+  std::vector<double> corrections;
+  if (update.step.starts_cycle()) {
+    corrections = gathered_level.solve_system(ArrayUnpacker(task.read_block(system_block_)),
+                                              update.step.action == KrylovAction::kCycleOnImage ? new_image : residual,
+                                              control.uses_gmres());
+  }
+  ArrayPacker reply;
+  reply.append_value(update.step);
+  reply.append_array(update.projections);
+  reply.append_array(direction_means);
+  reply.append_array(residual_sums);
+  get_tree(stage, kCycleRoundTrip).send_replies(task, records, reply, {&corrections, 1});
 }
 
 void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) const {
   const PatchGrid& grid = get_grid();
   const CycleVectors vectors(stage, task, blocks_, get_stage_grid(stage));
-  auto [reply, coarse_correction] = get_report_tree(stage).receive_reply(task);
+  auto [reply, coarse_correction] = get_tree(stage, kCycleRoundTrip).receive_reply(task);
   const KrylovUpdate update{reply.read_value<KrylovStep>(), reply.read_array()};
   const MutableArray direction = vectors.get_correction(0);
   subtract_from_planes(grid, reply.read_array(), 1, direction);
@@ -190,12 +265,7 @@ void MultigridSolve::apply_reply(const PatchStage& stage, TaskContext& task) con
   status.store_with_action(task, status_block_, omits_interpolation ? KrylovAction::kStart : update.step.action);
   if (!update.step.starts_cycle()) return;
   vectors.restrict_sources(read_values(task, status.get_source_block(blocks_)));
-  if (status.is_distributed) {
-    unpack_patch_values(stage, vectors.get_hierarchy().get_level(gathered_index), coarse_correction.read_array(),
-                        vectors.get_correction(gathered_index));
-  } else {
-    std::ranges::copy(coarse_correction.read_array(), vectors.get_padded_correction(gathered_index).begin());
-  }
+  std::ranges::copy(coarse_correction.read_array(), vectors.get_padded_correction(gathered_index).begin());
   vectors.run_segment(get_cycle_segment(gathered_index, 0), status.get_source_block(blocks_), get_channel(stage, 0, 1));
 }
 

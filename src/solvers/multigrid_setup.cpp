@@ -1,6 +1,5 @@
 // The setups of MultigridSolve, and its tasks that build the hierarchy and test the guess.
 #include "solvers/multigrid_solve.h"
-#include "solvers/subtree_system.h"
 #include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
@@ -116,13 +115,11 @@ void MultigridSolve::connect_problem(const PatchStage& stage, TaskContext& task)
   vectors.allocate_coarse_vectors();
   vectors.compute_image([message = messages.begin()](const Link&) mutable { return (message++)->read_array(); });
   ArrayPacker record;
-  if (get_status(stage).is_distributed) {
-    pack_patch_system(stage, get_grid().axes, hierarchy->record.get_bytes(), record);
-  } else {
-    pack_face_links(stage, get_grid().axes, record);
-    record.append_bytes(hierarchy->record.get_bytes());
-  }
-  report_direction(stage, task, vectors, record.get_bytes());
+  pack_face_links(stage, get_grid().axes, record);
+  record.append_bytes(hierarchy->record.get_bytes());
+  record.append_array(get_status(stage).is_regular ? std::span<const double>()
+                                                   : vectors.restrict_sources(properties.constant_modes.get_weights()));
+  report_direction(stage, task, vectors, record);
 }
 
 }  // namespace nudge::mesh

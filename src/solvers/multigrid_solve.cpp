@@ -42,8 +42,6 @@ void MultigridSolve::compile(Program& program) {
   start_test_task_ = add_trapping_type(".start_test", &MultigridSolve::start_test);
   store_task_ = add_trapping_type(".store", &MultigridSolve::store_solution);
   answer_survey_task_ = add_task_type(".answer_survey", &MultigridSolve::answer_survey);
-  merge_task_ = add_task_type(".merge", &MultigridSolve::merge_reports);
-  split_task_ = add_task_type(".split", &MultigridSolve::split_reply);
   answer_task_ = add_task_type(".answer", &MultigridSolve::answer_reports);
   update_task_ = add_task_type(".update", &MultigridSolve::apply_reply);
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
@@ -97,12 +95,15 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   } else {
     declare_cycle(stage, builder);
   }
-  const GatherTree tree = get_report_tree(stage);
+  const GatherTree tree = get_tree(stage, kCycleRoundTrip);
   builder.reads(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
   const bool reads_properties = !get_status(stage).is_regular || get_status(stage).is_test();
   if (reads_properties) builder.reads(properties_block_);
   tree.declare_record(builder);
-  declare_answers(stage, builder);
+  if (tree.is_root()) {
+    tree.declare_answer(
+        builder.add_task(answer_task_).reads(properties_block_).writes(control_block_).writes(system_block_));
+  }
 
   builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(solution_block_);
   builder.writes(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);

@@ -44,12 +44,11 @@ class MultigridSolve final : public FourierSolve {
     std::uint64_t gathered_index : 6 = 0;
     std::uint64_t omits_interpolation : 1 = 0;
     std::uint64_t action : 3 = 0;
-    std::uint64_t is_regular : 1 = 0;      ///< Set once it is known that there are no ConstantModes.
-    std::uint64_t has_result : 1 = 0;      ///< Set if the solve has needed no hierarchy.
-    std::uint64_t is_distributed : 1 = 0;  ///< See SubtreeSystem.
+    std::uint64_t is_regular : 1 = 0;  ///< Set once it is known that there are no ConstantModes.
+    std::uint64_t has_result : 1 = 0;  ///< Set if the solve has needed no hierarchy.
     std::uint64_t spare_correction_index : 4 = 0;
     std::int64_t scale_index : 5 = 0;  ///< Of the right-hand side.
-    std::uint64_t unused_bits : 26 = 0;
+    std::uint64_t unused_bits : 27 = 0;
   };
 
   /// What a patch keeps of the survey.
@@ -70,7 +69,6 @@ class MultigridSolve final : public FourierSolve {
     ArrayPacker hierarchy;
     ArrayPacker record;
   };
-  struct GatheredReports;
   struct TestedSolution;
 
   static constexpr int kSurveyRoundTrip = 0;
@@ -91,21 +89,18 @@ class MultigridSolve final : public FourierSolve {
   void declare_survey(const PatchStage& stage, StageBuilder& builder) const;
   void declare_setup(const PatchStage& stage, StageBuilder& builder) const;
   void declare_cycle(const PatchStage& stage, StageBuilder& builder) const;
-  void declare_answers(const PatchStage& stage, StageBuilder& builder) const;
   void declare_test(const PatchStage& stage, StageBuilder& builder) const;
   void declare_sends(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const;
   void declare_receives(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const;
 
-  // The tasks of multigrid_survey.cpp, multigrid_setup.cpp, multigrid_root.cpp and multigrid_iteration.cpp, in order.
+  // The tasks of multigrid_survey.cpp, multigrid_setup.cpp and multigrid_iteration.cpp, in order.
   void send_guess_traces(const PatchStage& stage, TaskContext& task) const;
   void survey_problem(const PatchStage& stage, TaskContext& task) const;
   void answer_survey(const PatchStage& stage, TaskContext& task) const;
   void apply_survey(const PatchStage& stage, TaskContext& task) const;
   void coarsen_problem(const PatchStage& stage, TaskContext& task) const;
   void connect_problem(const PatchStage& stage, TaskContext& task) const;
-  void merge_reports(const PatchStage& stage, TaskContext& task) const;
   void answer_reports(const PatchStage& stage, TaskContext& task) const;
-  void split_reply(const PatchStage& stage, TaskContext& task) const;
   void apply_reply(const PatchStage& stage, TaskContext& task) const;
   void continue_cycle(const PatchStage& stage, TaskContext& task) const;
   void end_cycle(const PatchStage& stage, TaskContext& task) const;
@@ -125,11 +120,9 @@ class MultigridSolve final : public FourierSolve {
                                                                 const CachedSetup<OperatorSetup>& setup,
                                                                 std::span<const Index> extents,
                                                                 std::span<ArrayUnpacker> messages) const;
-  /// The tree to which the patch sends its own report.
-  [[nodiscard]] GatherTree get_report_tree(const PatchStage& stage) const;
-  [[nodiscard]] PatchGrid get_gathered_grid(const PatchStage& stage, const TaskContext& task) const;
-  /// Does nothing except in the stage that tests the guess.
-  void store_gathered_system(const PatchStage& stage, TaskContext& task, const GatheredReports& reports) const;
+  /// On the root, in the stage that tests the guess. Removes the arrays of the setup from `records`.
+  void store_gathered_system(const PatchStage& stage, TaskContext& task, const PatchGrid& gathered_grid,
+                             std::span<GatheredRecord> records) const;
   [[nodiscard]] std::vector<ArrayUnpacker> receive_messages(const PatchStage& stage, const TaskContext& task,
                                                             MessageChannel channel) const;
   /// Sets the residual to that of a solution of 0.
@@ -152,8 +145,8 @@ class MultigridSolve final : public FourierSolve {
   /// During a test, in which the direction is the solution.
   [[nodiscard]] TestedSolution load_tested_solution(const PatchStage& stage, const TaskContext& task,
                                                     const CycleVectors& vectors) const;
-  /// Sends `setup` with the inner products of the direction's image to the root.
-  void report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors, ConstBytes setup = {},
+  /// Sends `record` with the inner products of the direction's image to the root.
+  void report_direction(const PatchStage& stage, TaskContext& task, const CycleVectors& vectors, ArrayPacker& record,
                         std::span<const double> test_products = {}) const;
 
   LevelInterpolation interpolation_ = LevelInterpolation::kLimited;
@@ -164,16 +157,14 @@ class MultigridSolve final : public FourierSolve {
   BlockId history_block_ = 0;     ///< The stored images and directions.
   BlockId properties_block_ = 0;  ///< The PatchProperties.
   BlockId status_block_ = 0;      ///< The next stage's parameter.
-  BlockId control_block_ = 0;     ///< The gathered stored images, on the root after the KrylovControl and mean_weights.
-  BlockId system_block_ = 0;      ///< The SubtreeSystem, or the GatheredLevel and the weights of the ConstantModes.
+  BlockId control_block_ = 0;     ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
+  BlockId system_block_ = 0;      ///< On the root: the GatheredLevel, and the gathered weights of the ConstantModes.
   TaskType send_guess_task_ = 0;
   TaskType survey_task_ = 0;
   TaskType answer_survey_task_ = 0;
   TaskType apply_survey_task_ = 0;
   TaskType coarsen_task_ = 0;
   TaskType connect_task_ = 0;
-  TaskType merge_task_ = 0;
-  TaskType split_task_ = 0;
   TaskType answer_task_ = 0;
   TaskType update_task_ = 0;
   TaskType smooth_task_ = 0;

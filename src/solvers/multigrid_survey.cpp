@@ -92,8 +92,8 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
 }
 
 /// The reply has the bounds, the factors of the guess's vectors and the extents of the levels, which are empty if the
-/// guess is the solution. Otherwise is_distributed, the scale index, the spare correction, the kinds of the planes and
-/// the means of the source follow.
+/// guess is the solution. Otherwise the scale index, the spare correction, the kinds of the planes and the means of the
+/// source follow.
 void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   const auto survey = tree.receive_summary<Survey>(task);
@@ -115,22 +115,17 @@ void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) c
     return tree.send_replies(task, {}, reply, {});
   }
   const PatchGrid& grid = get_grid();
-  // After a stall, a distributed level is gathered on the root, and after a further one all cells are.
-  const CycleStatus status = get_status(stage);
-  const std::vector<Index> extents = status.cycle == 0 || status.is_distributed
+  const std::vector<Index> extents = get_status(stage).cycle == 0
                                          ? plan_levels(grid, survey.strengths, properties.patch_count)
                                          : std::vector(2, grid.extents);
-  const bool is_distributed = status.cycle == 0 && properties.patch_count > kMaxGatheredCellCount &&
-                              count_elements(extents.back()) == 1 && !properties.is_stiff;
   const KrylovControl::Options options{
-      .can_start_again = is_distributed || (extents.back() != grid.extents &&
-                                            properties.patch_count * grid.count_cells() <= kMaxEarlyGatheredCellCount),
+      .can_start_again =
+          extents.back() != grid.extents && properties.patch_count * grid.count_cells() <= kMaxEarlyGatheredCellCount,
       .is_stiff = properties.is_stiff,
       .has_limiter = has_limiter,
       .is_nearly_singular = properties.has_plane(PlaneKind::kNearlySingular)};
   store_control(task, control_block_, {source_norm, options}, properties.mean_weights, {});
   reply.append_array(extents);
-  reply.append_value(is_distributed);
   reply.append_value(static_cast<int>(survey.source_square.scale_index));
   reply.append_value(prediction ? prediction->spare_correction_index : 0);
   reply.append_array(properties.plane_kinds);
@@ -175,7 +170,6 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   }
   const CachedSetup<OperatorSetup> setup = get_operator_setup(stage, task, evaluate_walls(stage, task));
   const ScopedTrapMask trap_mask;
-  status.is_distributed = reply.read_value<bool>() ? 1 : 0;
   status.scale_index = reply.read_value<int>();
   status.spare_correction_index = reply.read_value<std::size_t>();
   const auto plane_kinds = reply.read_array<PlaneKind>();

@@ -5,6 +5,8 @@
 namespace nudge::mesh {
 namespace {
 
+/// Up to this size, the gathered level takes less time than one more exchange between all patches.
+constexpr std::size_t kMaxGatheredCellCount = 4096;
 constexpr std::size_t kMinGatheredCellCount = 256;
 /// A gathered cell costs about as much as this many cells of a patch.
 constexpr std::size_t kGatheredCellCost = 16;

@@ -9,8 +9,6 @@
 
 namespace nudge::mesh {
 
-/// Up to this size, the gathered level takes less time than one more exchange between all patches.
-inline constexpr std::size_t kMaxGatheredCellCount = 4096;
 /// Bounds the memory of a tree's root where the hierarchy ends early by choice.
 inline constexpr std::size_t kMaxEarlyGatheredCellCount = std::size_t{1} << 21U;
 
