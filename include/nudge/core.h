@@ -216,6 +216,8 @@ class Application {
   [[nodiscard]] virtual BlockLayout get_block_layout(BlockId /*block*/) const { return {}; }
   /// The coordinates of a patch in error messages, such as "level 2, cells [64, 96) x [0, 32)". Empty if it has none.
   [[nodiscard]] virtual std::string describe_patch(PatchId /*patch*/, ConstBytes /*descriptor*/) const { return {}; }
+  /// Printed when a run starts, such as a setting that makes it slow.
+  [[nodiscard]] virtual std::vector<std::string> list_warnings() const { return {}; }
 
   [[nodiscard]] virtual std::uint64_t get_initial_patch_count() const = 0;
   /// Must increase strictly with `index`.

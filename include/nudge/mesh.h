@@ -200,6 +200,7 @@ class SimulationBase : public Application {
   [[nodiscard]] std::string get_block_name(BlockId block) const override;
   [[nodiscard]] BlockLayout get_block_layout(BlockId block) const override;
   [[nodiscard]] std::string describe_patch(PatchId patch, ConstBytes descriptor) const override;
+  [[nodiscard]] std::vector<std::string> list_warnings() const override;
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override;
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override;
   void initialize_patch(PatchEditor& patch) const override;

@@ -6,6 +6,7 @@
 
 #include "graph/patch_state.h"
 #include "invocation/setting_options.h"
+#include "platform/linux_process.h"
 #include "platform/memory_limit.h"
 
 namespace nudge {
@@ -56,6 +57,12 @@ Workload load_workload(const WorkloadOptions& options, std::uint64_t default_sca
   std::ignore = count_initial_patches(*workload.application);
   workload.final_step = {options.step_count.value_or(workload.application->get_step_count())};
   return workload;
+}
+
+void print_application_warnings(const Workload& workload) {
+  for (const std::string& warning : workload.application->list_warnings()) {
+    print_to_stderr("{}{}\n", kWarningPrefix, warning);
+  }
 }
 
 std::vector<std::string> format_run_arguments(const RunOptions& options) {

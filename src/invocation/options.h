@@ -60,6 +60,8 @@ struct Workload {
 /// `default_scale` applies without --scale. Throws Error if the workload is invalid.
 [[nodiscard]] Workload load_workload(const WorkloadOptions& options, std::uint64_t default_scale,
                                      const ApplicationFactory& create_application);
+/// Prints the result of Application::list_warnings.
+void print_application_warnings(const Workload& workload);
 
 /// Without --memory-budget-mib, the `local_node_count` nodes of this host share a third of its memory.
 void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count,

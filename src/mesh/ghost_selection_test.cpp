@@ -148,5 +148,21 @@ TEST(GhostSelection, OtherGhostCellsAreRefused) {
   expect_selection_error({.components = {2}}, read_all, "is 2, but must be from 0 to 1");
 }
 
+std::vector<std::string> list_halo_warnings(const Index& root_patches, const GhostSelection& ghosts) {
+  Simulation<3> simulation({.root_patches = root_patches, .patch_shape = {16, 4, 64}});
+  const Field state = simulation.add_field("state", {.halo_width = 2});
+  simulation.set_initializer([](Region& /*region*/) {});
+  simulation.add_kernel("read", [](Region& /*region*/) {}).reads(state, ghosts);
+  return simulation.list_warnings();
+}
+
+TEST(HaloWarning, NamesTheThinAxisOfAPatchThatReceivesMoreCellsThanItHas) {
+  EXPECT_THAT(list_halo_warnings({2, 2, 1}, {}),
+              testing::ElementsAre("the halos of field 'state' are 125% of its patch of 16 x 4 x 64 cells, because its "
+                                   "halo_width is 2. The run is faster with more cells per patch along axis 1"));
+  EXPECT_THAT(list_halo_warnings({2, 1, 2}, {}), testing::IsEmpty());
+  EXPECT_THAT(list_halo_warnings({2, 2, 2}, {.widths = Index{2, 1, 2}}), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace nudge::mesh

@@ -66,6 +66,10 @@ class Operation {
   [[nodiscard]] std::span<const Field> get_exchanged_fields() const {
     return std::span(accesses.halo_fields).first(accesses.halo_fields.size() - reused_halo_count);
   }
+  /// By field index, with this operation's ghost selections.
+  [[nodiscard]] std::span<const FieldSpec> get_field_specs(std::span<const FieldSpec> program_fields) const {
+    return field_specs.empty() ? program_fields : field_specs;
+  }
 
   std::string name;
   int index = kNoOperation;

@@ -133,8 +133,8 @@ Region::CellTable PatchRegion::allocate_table(const Margins& margins, int compon
 template <typename Value>
 ArrayView<Value> PatchRegion::attach_checks(ArrayView<Value> view, Field field, std::optional<int> component) const {
   const Operation& operation = get_operation();
-  const bool has_selections = std::is_const_v<Value> && !operation.field_specs.empty();
-  const FieldSpec& spec = (has_selections ? operation.field_specs : get_stage().program.fields)[field.index];
+  const std::span<const FieldSpec> fields = get_stage().program.fields;
+  const FieldSpec& spec = (std::is_const_v<Value> ? operation.get_field_specs(fields) : fields)[field.index];
   const bool is_selected = !spec.read_ghosts || (component ? spec.read_ghosts->has_component(*component)
                                                            : spec.read_ghosts->omitted_components == 0);
   // A thread has one region at a time, so a rule is unchanged for as long as its views are valid.
