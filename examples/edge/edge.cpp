@@ -261,11 +261,11 @@ struct Model {
     const double stage_length = kStageWeights[stage] * step_length, collision_rate = settings.collision_rate;
     const CellSamples sources(geometry, settings.source, settings.is_source_axisymmetric);
     for (const int component : {kDensity, kVorticity, kVelocity, kTemperature}) {
-      region.for_each_cell([&](const Index& cell) {
+      region.for_each_independent_cell([&](const Index& cell) {
         output(cell, component) = advanced(cell, component) + stage_length * sources.get_value(cell, component);
       });
     }
-    region.for_each_cell([&](const Index& cell) {
+    region.for_each_independent_cell([&](const Index& cell) {
       const double rate = sources.get_value(cell, kCurrent) - collision_rate * u(cell, kCurrent);
       output(cell, kCurrent) = advanced(cell, kCurrent) + stage_length * rate;
     });
@@ -282,25 +282,25 @@ struct Model {
   /// The halo of this copy is a tenth of the state's.
   void copy_temperature(Region& region) const {
     const InputView u = region.read(state);
-    region.for_each_cell([&, t = region.write(temperature)](const Index& cell) { t(cell) = u(cell, kTemperature); });
+    region.for_each_independent_cell(
+        [&, t = region.write(temperature)](const Index& cell) { t(cell) = u(cell, kTemperature); });
   }
 
   /// A line solve cannot cross a twist-shift, so that face conducts explicitly, at most until its cells are equal.
   void prepare_conduction(Region& region) const {
     const InputView t = region.read(temperature), g = region.read(metric);
     const OutputView cells = region.write(heat), faces = region.write(conductance);
-    const PatchGeometry& geometry = region.get_geometry();
+    const PatchGeometry geometry = region.get_geometry();
     const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
-    region.for_each_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * t(cell); });
+    region.for_each_independent_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * t(cell); });
     region.for_each_face(kParallelAxis, [&](const Index& index) {
       const Face face(index, kParallelAxis);
-      if (is_on_branch_cut(geometry, index)) {
-        const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
-        faces(index, kExplicitFlux) =
-            -std::min(get_conductivity(t, g, face) / dy, max_speed) * face.get_difference(t, 0);
-      } else {
-        faces(index, kImplicitConductance) = step_length * get_conductivity(t, g, face);
-      }
+      const double conductivity = get_conductivity(t, g, face);
+      const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
+      const double explicit_flux = -std::min(conductivity / dy, max_speed) * face.get_difference(t, 0);
+      const bool is_explicit = is_on_branch_cut(geometry, index);
+      faces(index, kExplicitFlux) = is_explicit ? explicit_flux : 0;
+      faces(index, kImplicitConductance) = is_explicit ? 0 : step_length * conductivity;
     });
   }
 
@@ -315,9 +315,9 @@ struct Model {
     const InputView u = region.read(state), t = region.read(heat), g = region.read(metric);
     const OutputView output = region.write(state);
     for (const int component : {kDensity, kVorticity, kVelocity, kCurrent}) {
-      region.for_each_cell([&](const Index& cell) { output(cell, component) = u(cell, component); });
+      region.for_each_independent_cell([&](const Index& cell) { output(cell, component) = u(cell, component); });
     }
-    region.for_each_cell([&](const Index& cell) { output(cell, kTemperature) = t(cell); });
+    region.for_each_independent_cell([&](const Index& cell) { output(cell, kTemperature) = t(cell); });
     const double sum =
         region.reduce_cells(nudge::Sum{}, [&](const Index& cell) { return g(cell, kLength) * u(cell, kDensity); });
     region.contribute(particles, sum * region.get_geometry().get_cell_volume());

@@ -1,9 +1,10 @@
 // The 2D Euler equations of an ideal gas: a MUSCL-Hancock scheme with HLLC fluxes.
 #pragma once
 
-#include <nudge/mesh_types.h>
+#include <nudge/mesh.h>
 
 #include <array>
+#include <cmath>
 
 namespace shock_tube {
 
@@ -15,12 +16,21 @@ enum Component : int { kDensity, kMomentum, kEnergy = 3, kComponentCount, kVeloc
 using GasState = std::array<double, kComponentCount>;
 
 [[nodiscard]] GasState convert_to_conserved(const GasState& primitive);
-[[nodiscard]] GasState read_primitive(const nudge::mesh::InputView& conserved, const nudge::mesh::Index& cell);
-[[nodiscard]] double compute_sound_speed(const GasState& primitive);
 
-/// The flux through `face` at the middle of a timestep `dt`. Reads two cells on each side, and their neighbors along
-/// the other axis.
-[[nodiscard]] GasState compute_face_flux(const nudge::mesh::InputView& conserved, const nudge::mesh::Index& face,
-                                         int axis, const nudge::mesh::Point& cell_size, double dt);
+// These are inline, so that the loops that call them vectorize.
+[[nodiscard]] inline GasState read_primitive(const nudge::mesh::InputView& conserved, const nudge::mesh::Index& cell) {
+  const double density = conserved(cell, kDensity);
+  const double u = conserved(cell, kMomentum) / density;
+  const double v = conserved(cell, kMomentum + 1) / density;
+  return {density, u, v, (kHeatCapacityRatio - 1) * (conserved(cell, kEnergy) - 0.5 * density * (u * u + v * v))};
+}
+
+[[nodiscard]] inline double compute_sound_speed(const GasState& primitive) {
+  return std::sqrt(kHeatCapacityRatio * primitive[kPressure] / primitive[kDensity]);
+}
+
+/// Sets the fluxes at the middle of a timestep `dt`. Reads two layers of ghost cells, with their corners.
+void compute_fluxes(nudge::mesh::Region& region, const nudge::mesh::InputView& conserved, double dt,
+                    const nudge::mesh::FluxArrays& fluxes);
 
 }  // namespace shock_tube

@@ -24,11 +24,9 @@ struct Model {
   /// A patch takes 2^level substeps, so every level limits the step as if it had the root's cell size.
   void estimate_dt(Region& region) const {
     const InputView input = region.read(state);
-    double max_speed = 0;
-    region.for_each_cell([&](const Index& cell) {
+    const double max_speed = region.reduce_cells(nudge::Max{}, [&](const Index& cell) {
       const GasState gas = read_primitive(input, cell);
-      max_speed =
-          std::max(max_speed, std::abs(gas[kVelocity]) + std::abs(gas[kVelocity + 1]) + 2 * compute_sound_speed(gas));
+      return std::abs(gas[kVelocity]) + std::abs(gas[kVelocity + 1]) + 2 * compute_sound_speed(gas);
     });
     const PatchGeometry& geometry = region.get_geometry();
     region.contribute(stable_dt, settings.cfl_number * std::ldexp(geometry.cell_size[0], geometry.level) / max_speed);
@@ -36,15 +34,6 @@ struct Model {
 
   [[nodiscard]] double get_dt(const GlobalState& globals) const {
     return std::clamp(settings.end_time - globals.get_scalar(time), 0.0, globals.get_reduction(stable_dt));
-  }
-
-  void compute_fluxes(Region& region, int axis, const OutputView& output) const {
-    const double dt = get_dt(region) * region.get_step_fraction();
-    const InputView input = region.read(state);
-    region.for_each_face(axis, [&](const Index& face) {
-      const GasState flux = compute_face_flux(input, face, axis, region.get_geometry().cell_size, dt);
-      for (int index = 0; index < kComponentCount; ++index) output(face, index) = flux[index];
-    });
   }
 
   [[nodiscard]] Refinement tag_patch(const Region& region) const {
@@ -100,13 +89,14 @@ Simulation<2> create_simulation(const Settings& settings) {
 
   simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));
   simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {model.state});
-  simulation.add_kernel("estimate_dt", std::bind_front(&Model::estimate_dt, model))
+  simulation.add_kernel("estimate_dt", vectorize_kernel([model](Region& region) { model.estimate_dt(region); }))
       .reads_local(model.state)
       .contributes(model.stable_dt);
+  const auto compute_gas_fluxes = [model](Region& region, const FluxArrays& fluxes) {
+    compute_fluxes(region, region.read(model.state), model.get_dt(region) * region.get_step_fraction(), fluxes);
+  };
   simulation.add_subcycle([&] {
-    simulation
-        .add_flux_update("advance_gas", model.state, std::bind_front(&Model::get_dt, model),
-                         std::bind_front(&Model::compute_fluxes, model))
+    simulation.add_flux_update("advance_gas", model.state, std::bind_front(&Model::get_dt, model), compute_gas_fluxes)
         .awaits(model.stable_dt);
   });
   const auto advance_time = [model](Control& control) {

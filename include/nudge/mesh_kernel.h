@@ -108,6 +108,18 @@ class Region : public GlobalState {
       }
     }
   }
+  /// As for_each_cell, in any order. The call for one cell must not access what the call for another writes.
+  template <typename Function>
+  [[gnu::flatten]] void for_each_independent_cell(Function&& function) const {
+    has_run_loop_[detail::kCellLoop] = true;
+    for (const Box box : get_boxes()) {
+      if (detail::kCanSpeculate && is_speculative_) {
+        detail::run_unordered_loop(box, detail::kCellLoop, function);
+      } else {
+        detail::run_loop<false>(box, detail::kCellLoop, function);
+      }
+    }
+  }
   /// Calls function(Index) for the lower face along `axis` of each cell, and for the upper faces of the patch.
   template <typename Function>
   [[gnu::flatten]] void for_each_face(int axis, Function&& function) const {

@@ -1,4 +1,4 @@
-// Region::tabulate_cells, and flux functions for all axes.
+// Region::tabulate_cells, for_each_independent_cell, and flux functions for all axes.
 #include <gmock/gmock.h>
 
 #include "mesh/testing/snapshot.h"
@@ -116,6 +116,31 @@ TEST(CellTables, IndicesAreChecked) {
               throws_error_with("a view from tabulate_cells covers"));
   EXPECT_THAT(([] { run_table_kernel<get_axis_margins(2)>(kReadAtOffset<0, 0>, kReadAtOffset<0, 0>); }),
               throws_error_with("must be 0 in 2D"));
+}
+
+CommitRecord smooth_noise(const TableCase& test_case, bool is_independent) {
+  SimulationBase simulation(test_case.dimension_count,
+                            {.root_patches = {2, 1, 1}, .patch_shape = test_case.patch_shape});
+  const Field state = add_noisy_state(simulation, {.halo_width = 1});
+  const auto kernel = [=](Region& region) {
+    const InputView u = region.read(state);
+    const OutputView output = region.write(state);
+    const auto add_neighbors = [&](const Index& cell) {
+      output(cell) += u(shift_index(cell, 0, 1)) + 0.5 * u(shift_index(cell, 1, -1));
+    };
+    is_independent ? region.for_each_independent_cell(add_neighbors) : region.for_each_cell(add_neighbors);
+  };
+  simulation.add_kernel("smooth", kernel)
+      .reads(state)
+      .writes(state)
+      .set_interior_task_count(test_case.interior_task_count);
+  return run_simulation(simulation, 2).back().commit;
+}
+
+TEST(IndependentCells, AreEachVisitedOnce) {
+  for (const TableCase& test_case : {TableCase{2, {2, 6}}, TableCase{2, {22, 14}, 2}, TableCase{3, {14, 6, 10}, 3}}) {
+    EXPECT_EQ(smooth_noise(test_case, true).digest, smooth_noise(test_case, false).digest);
+  }
 }
 
 void run_all_axes_function(const std::function<void(Region&, const FluxArrays&)>& compute_fluxes) {

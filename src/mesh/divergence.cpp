@@ -22,10 +22,16 @@ struct DivergenceArrays {
   StridedPointer<double> output;
 };
 
-/// Computes `LaneCount` values at a time, of which the last of a row may overlap those before.
-template <int LaneCount>
+template <typename Lanes>
+struct [[gnu::packed, gnu::may_alias]] Unaligned {
+  Lanes lanes;
+};
+
+/// Computes `Lanes`, a double or a vector of them, at a time. The last vector of a row may overlap the one before.
+template <typename Lanes>
 [[gnu::always_inline]] inline void apply_in_lanes(const DivergenceArrays arrays) {
-  const std::ptrdiff_t last = arrays.extents.row_size - LaneCount;
+  constexpr int kLaneCount = sizeof(Lanes) / sizeof(double);
+  const std::ptrdiff_t last = arrays.extents.row_size - kLaneCount;
   for (int component = 0; component < arrays.extents.component_count; ++component) {
     for (int k = 0; k < arrays.extents.plane_count; ++k) {
       for (int j = 0; j < arrays.extents.row_count; ++j) {
@@ -35,27 +41,30 @@ template <int LaneCount>
         const double* x = arrays.x_flux.get_row(j, k, component);
         const double* y = arrays.y_flux.get_row(j, k, component);
         const double* z = arrays.z_flux.get_row(j, k, component);
+        const double* upper_y = y + arrays.y_flux.row_stride;
+        const double* upper_z = z + arrays.z_stride;
         double* output = arrays.output.get_row(j, k, component);
-        for (std::ptrdiff_t start = 0; start < arrays.extents.row_size; start += LaneCount) {
-          const std::ptrdiff_t first = start < last ? start : last;
-#ifndef __clang__
-#pragma GCC ivdep
-#pragma GCC unroll 1
-#endif
-          for (int lane = 0; lane < LaneCount; ++lane) {
-            const std::ptrdiff_t i = first + lane;
-            const double inflow = (x[i] - x[i + 1]) + (y[i] - y[i + arrays.y_flux.row_stride]) * arrays.y_ratio +
-                                  (z[i] - z[i + arrays.z_stride]) * arrays.z_ratio;
-            output[i] = (1 - arrays.weight) * state[i] + arrays.weight * (input[i] + factors[i] * inflow);
-          }
-        }
+        const auto apply_at = [&](std::ptrdiff_t i) __attribute__((always_inline)) {
+          const auto at = [i](const double* row) __attribute__((always_inline)) {
+            return reinterpret_cast<const Unaligned<Lanes>*>(row + i);
+          };
+          const Lanes inflow = (at(x)->lanes - at(x + 1)->lanes) +
+                               (at(y)->lanes - at(upper_y)->lanes) * arrays.y_ratio +
+                               (at(z)->lanes - at(upper_z)->lanes) * arrays.z_ratio;
+          reinterpret_cast<Unaligned<Lanes>*>(output + i)->lanes =
+              (1 - arrays.weight) * at(state)->lanes + arrays.weight * (at(input)->lanes + at(factors)->lanes * inflow);
+        };
+        std::ptrdiff_t i = 0;
+        for (; i <= last; i += kLaneCount) apply_at(i);
+        if (i < arrays.extents.row_size) apply_at(last);
       }
     }
   }
 }
 
 NUDGE_VECTOR_LOOPS void apply_arrays(const DivergenceArrays& arrays) {
-  arrays.extents.row_size >= 8 ? apply_in_lanes<8>(arrays) : apply_in_lanes<1>(arrays);
+  using FourLanes [[gnu::vector_size(4 * sizeof(double))]] = double;
+  arrays.extents.row_size >= 4 ? apply_in_lanes<FourLanes>(arrays) : apply_in_lanes<double>(arrays);
 }
 
 }  // namespace
