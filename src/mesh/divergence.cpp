@@ -28,10 +28,9 @@ struct [[gnu::packed, gnu::may_alias]] Unaligned {
 };
 
 /// Computes `Lanes`, a double or a vector of them, at a time. The last vector of a row may overlap the one before.
-template <typename Lanes>
+template <typename Lanes, int LaneCount>
 [[gnu::always_inline]] inline void apply_in_lanes(const DivergenceArrays arrays) {
-  constexpr int kLaneCount = sizeof(Lanes) / sizeof(double);
-  const std::ptrdiff_t last = arrays.extents.row_size - kLaneCount;
+  const std::ptrdiff_t last = arrays.extents.row_size - LaneCount;
   for (int component = 0; component < arrays.extents.component_count; ++component) {
     for (int k = 0; k < arrays.extents.plane_count; ++k) {
       for (int j = 0; j < arrays.extents.row_count; ++j) {
@@ -55,7 +54,7 @@ template <typename Lanes>
               (1 - arrays.weight) * at(state)->lanes + arrays.weight * (at(input)->lanes + at(factors)->lanes * inflow);
         };
         std::ptrdiff_t i = 0;
-        for (; i <= last; i += kLaneCount) apply_at(i);
+        for (; i <= last; i += LaneCount) apply_at(i);
         if (i < arrays.extents.row_size) apply_at(last);
       }
     }
@@ -64,7 +63,7 @@ template <typename Lanes>
 
 NUDGE_VECTOR_LOOPS void apply_arrays(const DivergenceArrays& arrays) {
   using FourLanes [[gnu::vector_size(4 * sizeof(double))]] = double;
-  arrays.extents.row_size >= 4 ? apply_in_lanes<FourLanes>(arrays) : apply_in_lanes<double>(arrays);
+  arrays.extents.row_size >= 4 ? apply_in_lanes<FourLanes, 4>(arrays) : apply_in_lanes<double, 1>(arrays);
 }
 
 }  // namespace

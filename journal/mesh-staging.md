@@ -1,0 +1,64 @@
+# How a kernel gets its ghost cells
+
+**Problem.** Copies, zero fill and checks took more time than the heat kernel: on 32^3 patches, 1.9, 0.2 and 0.3 ns a cell against 1.0.
+A task copies the whole patch into a padded array of its worker. The two obvious alternatives are to store the ghost cells with the field, and to stage
+one slab after another.
+
+**Method.** A shared 32-core EPYC virtual machine with AVX2, 512 KiB of L2 per core and a load of 20 to 45. Separate runs differed by 30%, so variants
+alternate within one run: by step in the prototype, and every 61 tasks in the library, as 3 nodes of 5 workers. The library's figures are the mean of
+the fastest 85% of the tasks, on each node.
+
+## The designs
+
+`benchmarks/mesh_peers/staging_designs.cpp` has all three, outside the runtime and with row lengths known at compile time. Each zero-fills its output,
+tests it for NaN and packs six faces. Nanoseconds per cell:
+
+| patch, slab thickness, threads | whole patch | slabs, faces packed at once | ghost cells stored with the field |
+|---|---|---|---|
+| 16^3, 8, 1 | 2.48 | 2.51 | 2.79 |
+| 32^3, 2, 1 | 1.69 | 1.91 | 1.74 |
+| 32^3, 4, 1 | 1.94 | 1.90 | 1.78 |
+| 32^3, 8, 1 | 1.66 | 1.62 | 1.74 |
+| 32^3, 8, three of 16 threads | 2.50, 3.05, 3.21 | 2.34, 2.86, 2.96 | 2.67, 3.06, 3.33 |
+| 64^3, 4, 1 | 1.93 | 1.72 | 1.63 |
+
+The wrong guess was that the copy is the cost. It is the first access to the patch, so it takes the cache misses. Without it the kernel takes them, on an
+array that is 1.3 to 1.6 times as large.
+
+Slabs are the better of the two, by 0 to 8% at the usual sizes. Neither went into the library:
+
+- A kernel may read any cell of its patch, also through a pointer that no check sees. So slabs would need a new declaration and a narrower contract, for that 8%.
+- Stored ghost cells lose at 16^3 and 32^3. For a persistent field they would also need a dense copy for each commit, or a new stored format.
+
+## What the copy did lose
+
+| change | gain by itself |
+|---|---|
+| Rows were copied in chunks of 64 bytes. With AVX2, g++ 12 moved each as four 16-byte parts, through the stack. Chunks now have 32 bytes. | `copy_rows` 899 to 638 ms in heat 16^3, 645 to 549 in heat 32^3, 3,744 to 2,994 in edge; separate runs. |
+| Tiles of a flux update are 4 to 8 planes thick, with half as many values. The former size suited an L2 of 2 MiB. | Euler 32^3: 4,003 to 3,581 thousand cycles a task. At 16^3 it lost 3%. |
+| A tile takes its lowest faces from the tile before, so thin tiles repeat no flux. | A fifth of the faces along z. Not timed by itself. |
+| The divergence computed 9 addresses for every 8 values. It now has one index per row. | 447 to 334 ms of Euler 32^3; separate runs. |
+| `for_each_independent_cell`. A row of 16 cells had 100 instructions of overlap tests and setup, around 56 of work. | Heat: 6 to 7% of the task at 16^3, and 4 to 7% at 32^3. |
+| The check for unwritten values fills and counts its markers in vectors. | 5% of 12 steps of refined Euler, to below 1%. |
+| `volume_weight_axes`. The weight was a `std::function` call per cell and stage. | Edge: 2,260 to about 200 ms of 16 steps. |
+| Shifts copy a line once and interpolate in vectors. | Edge: 1,300 to 530 ms. |
+| The wall loop inlines `reflect_even` and `reflect_odd`, and keeps its geometry in registers for other functions. | Edge: 456 to 118 ms. |
+
+| attempt | result |
+|---|---|
+| Copying the patch before its halos, so that the faces along x find their lines in the cache. | From 6% faster to 7% slower. |
+| Prefetching the first lines of all halos. | The same. |
+| Prefetching 1 or 4 KiB ahead in the copy. | 0 to 6% slower for heat. |
+| Padded rows in multiples of 4 values, not 8. | Heat 32^3 gained 0 to 4%, and refined Euler lost 4 to 5%. |
+| No prefetch of the divergence's arrays in the flux loops. | 8% slower at 32^3, so it stays. |
+
+## Fewer ghost cells
+
+`reads(field, GhostSelection)` must not change a value that it keeps. Prolongation couples layers and components, and so can transforms and boundary
+kernels. So only links within a level carry part of a halo. Where the library fills more than the kernel declared, it overwrites the rest with NaN, because
+the padded array is reused and a pointer would otherwise read another patch's values.
+
+- A random test found one case that I had missed, at seed 119. With `corner_ghosts`, a ghost face between two neighbors comes from both, and the later
+  message wins. Dropping one of them changed the value. After the fix 2,500 seeds passed.
+- The first version checked the component in each access, with a shift and a mask. That made a scalar loop over components too long for g++ to
+  unroll, and edge's flux along y took 1,637 ms in place of 805. `read_component` gives each component a view with its own limits, and costs an access nothing.
