@@ -69,10 +69,15 @@ def allocate_ports(count: int) -> list[int]:
     return ports
 
 
+def list_worker_counts(options: argparse.Namespace) -> list[int]:
+    return [options.workers] + [options.other_workers or options.workers] * (options.nodes - 1)
+
+
 def run_cluster(options: argparse.Namespace, program: Path, problem: list[object],
                 directory: Path) -> tuple[Report, str]:
     """Returns the report and the digests. `directory` holds the inputs."""
     ports = allocate_ports(options.nodes)
+    worker_counts = list_worker_counts(options)
     with tempfile.TemporaryDirectory(dir=directory) as run_directory, contextlib.ExitStack() as stack:
         data_directories = [Path(run_directory, f"node{index}") for index in range(options.nodes)]
         log = stack.enter_context(tempfile.TemporaryFile("a+"))
@@ -82,10 +87,10 @@ def run_cluster(options: argparse.Namespace, program: Path, problem: list[object
             command = [program, "node", *problem, "--new-run", "--listen", f"127.0.0.1:{port}", "--advertise",
                        f"localhost:{port}", "--join", ",".join(f"localhost:{peer_port}" for peer_port in ports),
                        "--failure-domain", f"host{index}", "--secret-file", "secret", "--data-dir", data_directory,
-                       "--workers", options.workers, "--keep-last", 2, "--policy", options.policy, "--report",
+                       "--workers", worker_counts[index], "--keep-last", 2, "--policy", options.policy, "--report",
                        data_directory.with_suffix(".json")]
             if options.pin:
-                command += ["--pin", "--first-core", index * options.workers]
+                command += ["--pin", "--first-core", sum(worker_counts[:index])]
             node = subprocess.Popen(list(map(str, command)), cwd=directory, stdout=subprocess.DEVNULL, stderr=log)
             nodes.append(stack.enter_context(node))
             stack.callback(node.kill)
@@ -100,7 +105,7 @@ def run_cluster(options: argparse.Namespace, program: Path, problem: list[object
 
 def measure_case(options: argparse.Namespace, case: Case) -> list[list[Report]]:
     """Returns the reports of each of `options.bin_dir`. The first build computes the reference."""
-    problem: list[object] = ["input.toml", "--scale", options.nodes * options.workers, "--steps",
+    problem: list[object] = ["input.toml", "--scale", sum(list_worker_counts(options)), "--steps",
                              options.steps or case.step_count, "--commit-interval", options.commit_interval]
     programs = [bin_directory.resolve() / case.program for bin_directory in options.bin_dir]
     reports: list[list[Report]] = [[] for _ in programs]
@@ -127,6 +132,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--bin-dir", type=Path, nargs="+", default=[REPOSITORY / "build/bin"])
     parser.add_argument("--nodes", type=int, default=3, help="at least 3, which a commit needs")
     parser.add_argument("--workers", type=int, default=10, help="per node")
+    parser.add_argument("--other-workers", type=int, help="replaces --workers on all nodes but the first")
     parser.add_argument("--steps", type=int, help="replaces the step count of each case")
     parser.add_argument("--commit-interval", type=int, default=1)
     parser.add_argument("--cost-scale", type=float, default=1, help="multiplies the task times of workload files")

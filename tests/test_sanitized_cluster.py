@@ -9,14 +9,16 @@ import pytest
 from cluster_harness import SMALL_WORKLOAD, WORKLOAD_DIRECTORY, LocalCluster, compute_reference, export_step, run_nudge
 
 
-@pytest.mark.parametrize("policy", ["tiles", "shuffle"])
+@pytest.mark.parametrize("policy, worker_count, cost_scale",
+                         [("tiles", 3, 0.1), ("shuffle", 3, 0.1), ("tiles", 2, 0), ("shuffle", 8, 0.01)])
 def test_multi_worker_nodes_with_faults_report_nothing(
-        policy: str, start_cluster: Callable[..., LocalCluster], tmp_path: Path,
+        policy: str, worker_count: int, cost_scale: float, start_cluster: Callable[..., LocalCluster], tmp_path: Path,
         monkeypatch: pytest.MonkeyPatch) -> None:
     for variable in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
         monkeypatch.setenv(variable, f"log_path={tmp_path / 'sanitizer'}:halt_on_error=1")
-    cluster = start_cluster(5, "--workers", 3, "--policy", policy, "--cost-scale", 0.1, "--keep-last", 2,
-                            "--keep-every", 4, "--archive", tmp_path / "archive", "--consumer", "reader")
+    cluster = start_cluster(5, "--workers", worker_count, "--policy", policy, "--cost-scale", cost_scale,
+                            "--keep-last", 2, "--keep-every", 4, "--archive", tmp_path / "archive",
+                            "--consumer", "reader")
 
     def read_reports() -> str:
         return "".join(path.read_text() for path in tmp_path.glob("sanitizer.*"))
@@ -46,3 +48,14 @@ def test_batches_of_short_tasks_on_several_workers_match_the_reference(tmp_path:
     arguments = [WORKLOAD_DIRECTORY / "uniform.toml", "--scale", 3, "--steps", 6, "--cost-scale", 0.1]
     output = run_nudge("run", *arguments, "--nodes", 3, "--workers", 3, "--data-dir", tmp_path / "cluster").stdout
     assert output == run_nudge("reference", *arguments).stdout
+
+
+@pytest.mark.parametrize("workload, worker_count, cost_scale, commit_interval",
+                         [("solver.toml", 128, 0, 1), ("drift.toml", 128, 0.02, 1), ("drift.toml", 8, 0, 4)])
+def test_many_workers_with_regrids_and_reductions_match_the_reference(
+        workload: str, worker_count: int, cost_scale: float, commit_interval: int, tmp_path: Path) -> None:
+    """With more workers than cores, threads are often preempted while they hold a lock."""
+    arguments = [WORKLOAD_DIRECTORY / workload, "--scale", 6, "--steps", 8, "--cost-scale", cost_scale,
+                 "--commit-interval", commit_interval]
+    output = run_nudge("run", *arguments, "--nodes", 3, "--workers", worker_count, "--data-dir", tmp_path / "cluster")
+    assert output.stdout == run_nudge("reference", *arguments).stdout

@@ -25,7 +25,7 @@ void LoadSampler::begin_sampling(Step step) {
   finished_task_seconds_ = 0;
 }
 
-void LoadSampler::add_activation(const PatchLoad& load, std::vector<PatchSample> successors) {
+void LoadSampler::add_activation(const PatchLoad& load, std::span<PatchSample> successors) {
   finished_task_seconds_ += load.task_seconds;
   std::ranges::move(successors, std::back_inserter(samples_));
 }

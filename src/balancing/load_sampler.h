@@ -46,8 +46,8 @@ class LoadSampler {
   void begin_sampling(Step step);
   [[nodiscard]] Step get_step() const { return step_; }
 
-  /// Adds an activation of get_step, which ended with `load`.
-  void add_activation(const PatchLoad& load, std::vector<PatchSample> successors);
+  /// Adds an activation of get_step, which ended with `load`. Moves from `successors`.
+  void add_activation(const PatchLoad& load, std::span<PatchSample> successors);
   void record_spawn(Step step);
   void update_progress(Step oldest_live_step);
 

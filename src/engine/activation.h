@@ -10,6 +10,7 @@
 #include "base/counters.h"
 #include "base/prefetch.h"
 #include "engine/mailbox.h"
+#include "platform/polling_lock.h"
 #include "scheduler/patch_cost.h"
 
 namespace nudge {
@@ -36,9 +37,18 @@ struct ActivationState {
                cost, load)
 };
 
+/// Consecutive finished activations of a patch with one token. Only the first can have an input hash.
+struct FinishedRange {
+  Step first_step;
+  Step last_step;
+  Token token;
+  Hash128 input_hash;
+};
+
 struct VisitList;
 
-/// A patch that stays on the node keeps the object for its next step.
+/// A patch that stays on the node keeps the object for its next step. Its members are accessed under `lock` or in a
+/// SafePoint, except for those that a visit owns, and for the links of its VisitQueue.
 struct Activation : ActivationState {
   enum class Phase : std::uint8_t {
     kGated,    ///< Its step may not start yet.
@@ -49,6 +59,7 @@ struct Activation : ActivationState {
   struct TaskState {
     std::uint32_t compute_index = 0;  ///< Among the stage's compute tasks.
     std::uint32_t queue_entry = 0;    ///< The one valid entry of a queued compute task, or zero.
+    std::uint32_t queue_slot = 0;     ///< Of that entry.
     float estimated_seconds = 0;      ///< Of that entry.
     float successor_seconds = 0;      ///< Of the longest chain of tasks that depend on it.
     bool is_compute = false;
@@ -77,6 +88,21 @@ struct Activation : ActivationState {
   };
 
   [[nodiscard]] bool is_running() const { return phase == Phase::kVisited || running_task_count > 0; }
+  /// The compute task's share of the bytes that lending its whole stage would transfer.
+  [[nodiscard]] double get_task_bytes(TaskIndex task) const {
+    return cost.history[cost.stage_tasks[tasks[task].compute_index].history_index].transfer_bytes;
+  }
+  /// For a patch that starts the next step: its own, or one that it has spawned.
+  [[nodiscard]] PatchSample create_sample(const PatchState& patch, bool is_spawned = false) const {
+    return {patch.get_id(),
+            patch.get_token(),
+            load,
+            patch.get_size_bytes(),
+            measurements.work.halo_bytes,
+            measurements.sent_message_count,
+            neighbors,
+            is_spawned};
+  }
   /// Takes the neighbors from the first stage of each step that sends anything.
   void update_neighbors();
   /// Loads what the start of a task needs: `id`, and the members from `cost` on.
@@ -85,28 +111,35 @@ struct Activation : ActivationState {
     prefetch_bytes({reinterpret_cast<const std::byte*>(&cost), reinterpret_cast<const std::byte*>(this + 1)});
   }
   void prefetch_delivery_state() const {
-    __builtin_prefetch(&mailbox);
-    __builtin_prefetch(&phase);
+    __builtin_prefetch(&mailbox, 1);
+    __builtin_prefetch(&lock, 1);
   }
+
+  static constexpr std::uint8_t kNotQueued = 0xff;
 
   // The two cache lines that the delivery of a message uses.
   alignas(kCacheLineBytes) Mailbox mailbox;
-  VisitList* visit_list = nullptr;  ///< Null unless it is in the VisitQueue.
+  mutable PollingLock lock;
+  std::uint32_t worker_index = 0;   ///< In whose queue its visits and tasks wait.
+  Step current_step;                ///< Equals `id.step`.
+  VisitList* visit_list = nullptr;  ///< Null unless it is in a VisitQueue, under whose lock these three are accessed.
   Activation* previous_in_list = nullptr;
   Activation* next_in_list = nullptr;
-  std::uint32_t worker_index = 0;  ///< For whom its compute visits wait.
-  std::uint32_t port_count = 0;    ///< The messages that its stage receives.
-  Duration visit_time{};           ///< Expected of its next visit that can compute.
-  Step first_step;                 ///< It has had the same token on this node since then.
-  Step last_step = kMaxStep;       ///< The patch's next step after this one was admitted separately.
-  Phase phase = Phase::kGated;
-  bool runs_inline = false;          ///< Its visits run its compute tasks, which are never in the ready queue.
-  bool is_on_border = false;         ///< A message of its last visit that sent any was not delivered directly.
+  std::uint64_t size_bytes = 0;      ///< Of the blocks at the start of the step.
+  std::uint32_t port_count = 0;      ///< The messages that its stage receives.
   std::uint32_t max_port_count = 0;  ///< Of its stages on this node.
+  Phase phase = Phase::kGated;
+  std::uint8_t list_index = kNotQueued;  ///< In the VisitQueue. It stays set until the visit begins.
+  bool runs_inline = false;              ///< Its visits run its compute tasks, which are never in the ready queue.
+  bool is_on_border = false;             ///< A message of its last visit that sent any was not delivered directly.
+  bool needs_ready_queue = false;        ///< For its next step, which is audited.
 
+  std::uint32_t next_worker_index = 0;        ///< Replaces `worker_index` when nothing of it is queued.
+  Duration visit_time{};                      ///< Expected of its next visit that can compute.
+  Step first_step;                            ///< It has had the same token on this node since then.
+  Step last_step = kMaxStep;                  ///< The patch's next step after this one was admitted separately.
   SmallVector<ReductionKey, 2> awaited_keys;  ///< The results that its stage lacked after the last visit.
   Measurements measurements;
-  std::uint64_t size_bytes = 0;  ///< Of the blocks at the start of the step.
 
   // For the tasks of the ready queue.
   std::uint32_t running_task_count = 0;
@@ -117,8 +150,15 @@ struct Activation : ActivationState {
   Duration queued_interior_time{};        ///< The node's time in interior tasks when the last visit was queued.
 
   std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
-  std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids its queued work.
+  std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids references to it.
   std::size_t table_index = 0;
+  std::vector<FinishedRange> finished_ranges;  ///< Before `first_step`. Some may be committed.
+};
+
+/// Void once the activation's serial differs.
+struct ActivationReference {
+  Activation* activation = nullptr;
+  std::uint64_t serial = 0;
 };
 
 }  // namespace nudge

@@ -1,39 +1,44 @@
 #include "engine/activation_table.h"
 
 #include <algorithm>
-#include <set>
 
 #include "graph/task_transfer.h"
 
 namespace nudge {
 
-Activation& ActivationTable::add_activation(ActivationState state) {
+Activation& ActivationTable::add_activation(const SafePoint& /*safe_point*/, ActivationState state) {
   const auto [patch, step] = state.id;
   NUDGE_CHECK(!find_admitted(state.id));
   if (unused_.empty()) unused_.push_back(&pool_.emplace_back());
   Activation& activation = *unused_.back();
   unused_.pop_back();
   static_cast<ActivationState&>(activation) = std::move(state);
-  activation.first_step = step;
+  activation.current_step = activation.first_step = step;
   activation.last_step = kMaxStep;
   activation.table_index = live_.size();
   live_.push_back(&activation);
-  ++live_steps_[step].live_count;
+  StepCounts::Changes changes;
+  changes.add_activation(step);
+  counts_.apply_changes(changes);
 
   const auto limit_last_step = [](Activation& earlier, Step admitted_step) {
     if (admitted_step > earlier.id.step) earlier.last_step = std::min(earlier.last_step, admitted_step - 1);
   };
-  for (const FinishedRange& range : finished_by_patch_[patch]) limit_last_step(activation, range.first.id.step);
+  if (const auto found = finished_by_patch_.find(patch); found != finished_by_patch_.end()) {
+    for (const FinishedRange& range : found->second) limit_last_step(activation, range.first_step);
+  }
   auto& entries = live_by_patch_[patch];
-  for (const auto& [other_step, other] : entries) {
+  for (Activation* other : entries) {
+    for (const FinishedRange& range : other->finished_ranges) limit_last_step(activation, range.first_step);
     limit_last_step(activation, other->first_step);
     limit_last_step(*other, step);
   }
-  entries.insert(std::ranges::upper_bound(entries, step, std::greater(), &LiveEntry::first), {step, &activation});
+  entries.insert(std::ranges::upper_bound(entries, step, std::greater(), &Activation::current_step), &activation);
   return activation;
 }
 
-void ActivationTable::advance_step(Activation& activation, const Token& token, const Hash128& input_hash) {
+void ActivationTable::advance_step(Activation& activation, const Token& token, const Hash128& input_hash,
+                                   StepCounts::Changes& changes) const {
   const Step step = activation.id.step;
   NUDGE_CHECK(step < activation.last_step);
   if (token != activation.token || input_hash != Hash128{}) {
@@ -42,74 +47,87 @@ void ActivationTable::advance_step(Activation& activation, const Token& token, c
     activation.token = token;
     activation.input_hash = input_hash;
   }
-  leave_step(step, true);
-  ++live_steps_[step + 1].live_count;
-  auto& entries = live_by_patch_.at(activation.id.patch);
-  activation.id.step = std::ranges::find(entries, step, &LiveEntry::first)->first = step + 1;
+  changes.remove_activation(step, true);
+  changes.add_activation(step + 1);
+  activation.current_step = activation.id.step = step + 1;
 }
 
-ActivationState ActivationTable::remove_activation(Activation& activation) {
+ActivationState ActivationTable::remove_activation(const SafePoint& /*safe_point*/, Activation& activation) {
   const auto [patch, step] = activation.id;
   const bool is_finished = activation.phase != Activation::Phase::kGated;
   add_finished_range(activation, is_finished ? step : step - 1);
+  for (const FinishedRange& range : activation.finished_ranges) finished_by_patch_[patch].push_back(range);
+  activation.finished_ranges.clear();
   if (step > activation.first_step) activation.input_hash = {};
-  leave_step(step, is_finished);
+  StepCounts::Changes changes;
+  changes.remove_activation(step, is_finished);
+  counts_.apply_changes(changes);
   auto& entries = live_by_patch_.at(patch);
-  entries.erase(std::ranges::find(entries, step, &LiveEntry::first));
+  entries.erase(std::ranges::find(entries, &activation));
   if (entries.empty()) live_by_patch_.erase(patch);
   live_.back()->table_index = activation.table_index;
   live_[activation.table_index] = live_.back();
   live_.pop_back();
   live_bytes_ -= std::exchange(activation.size_bytes, 0);
-  set_stage_seconds(activation, 0);
+  add_stage_seconds(-std::exchange(activation.stage_seconds, 0));
   ++activation.serial;
   unused_.push_back(&activation);
   return std::exchange(static_cast<ActivationState&>(activation), {});
 }
 
 void ActivationTable::update_size(Activation& activation) {
-  live_bytes_ -= std::exchange(activation.size_bytes, activation.execution.get_state().get_size_bytes());
-  live_bytes_ += activation.size_bytes;
+  const std::uint64_t size_bytes = activation.execution.get_state().get_size_bytes();
+  if (size_bytes == activation.size_bytes) return;
+  live_bytes_.fetch_add(size_bytes - std::exchange(activation.size_bytes, size_bytes), std::memory_order_relaxed);
 }
 
-void ActivationTable::add_finished_range(const Activation& activation, Step last_step) {
+void ActivationTable::add_finished_range(Activation& activation, Step last_step) const {
+  const Step dropped_step = dropped_step_.load(std::memory_order_relaxed);
+  std::erase_if(activation.finished_ranges,
+                [=](const FinishedRange& range) { return range.last_step <= dropped_step; });
   if (last_step < activation.first_step) return;
-  const ActivationId first_id{activation.id.patch, activation.first_step};
-  finished_by_patch_[first_id.patch].push_back({{first_id, activation.token, activation.input_hash}, last_step});
-}
-
-void ActivationTable::leave_step(Step step, bool is_finished) {
-  const auto found = live_steps_.find(step);
-  found->second.finished_count += is_finished ? 1 : 0;
-  if (--found->second.live_count == 0) live_steps_.erase(found);
+  activation.finished_ranges.push_back({activation.first_step, last_step, activation.token, activation.input_hash});
 }
 
 void ActivationTable::drop_steps_through(Step step) {
+  dropped_step_.store(step, std::memory_order_relaxed);
   absl::erase_if(finished_by_patch_, [step](auto& entry) {
     std::erase_if(entry.second, [step](const FinishedRange& range) { return range.last_step <= step; });
     return entry.second.empty();
   });
 }
 
+Activation* ActivationTable::find_live(ActivationId id) const {
+  std::unique_lock<PollingLock> guard;
+  Activation* live = lock_predecessor(find_patch(id.patch), id.step, guard);
+  return live != nullptr && live->current_step == id.step ? live : nullptr;
+}
+
 std::optional<ActivationSummary> ActivationTable::find_admitted(ActivationId id) const {
   std::optional<ActivationSummary> summary;
-  const auto search_range = [&](Step first_step, Step last_step, const auto& first) {
-    if (id.step < first_step || id.step > last_step) return;
-    summary = {id, first.token, id.step == first_step ? first.input_hash : Hash128{}};
+  const auto search_range = [&](const FinishedRange& range) {
+    if (id.step < range.first_step || id.step > range.last_step) return;
+    summary = {id, range.token, id.step == range.first_step ? range.input_hash : Hash128{}};
   };
-  if (const auto found = live_by_patch_.find(id.patch); found != live_by_patch_.end()) {
-    for (const auto& [step, live] : found->second) search_range(live->first_step, step, *live);
+  for (const Activation* live : find_patch(id.patch)) {
+    const std::lock_guard guard(live->lock);
+    search_range({live->first_step, live->current_step, live->token, live->input_hash});
+    for (const FinishedRange& range : live->finished_ranges) {
+      if (range.last_step > dropped_step_.load(std::memory_order_relaxed)) search_range(range);
+    }
   }
-  if (const auto found = finished_by_patch_.find(id.patch); found != finished_by_patch_.end()) {
-    for (const auto& [first, last_step] : found->second) search_range(first.id.step, last_step, first);
-  }
+  if (const auto found = finished_by_patch_.find(id.patch); found != finished_by_patch_.end())
+    std::ranges::for_each(found->second, search_range);
   return summary;
 }
 
 std::vector<ActivationSummary> ActivationTable::list_admitted(Step step) const {
-  std::set<PatchId> patches;
-  for (const auto& [patch, entries] : live_by_patch_) patches.insert(patch);
-  for (const auto& [patch, ranges] : finished_by_patch_) patches.insert(patch);
+  std::vector<PatchId> patches;
+  for (const auto& [patch, entries] : live_by_patch_) patches.push_back(patch);
+  for (const auto& [patch, ranges] : finished_by_patch_) {
+    if (!live_by_patch_.contains(patch)) patches.push_back(patch);
+  }
+  std::ranges::sort(patches);
   std::vector<ActivationSummary> summaries;
   for (const PatchId patch : patches) {
     if (const std::optional<ActivationSummary> summary = find_admitted({patch, step})) summaries.push_back(*summary);
@@ -117,27 +135,16 @@ std::vector<ActivationSummary> ActivationTable::list_admitted(Step step) const {
   return summaries;
 }
 
-const Activation* ActivationTable::find_oldest_live() const {
-  const auto oldest = std::ranges::find(live_, get_oldest_step(), [](const auto* live) { return live->id.step; });
-  return oldest == live_.end() ? nullptr : *oldest;
-}
-
-bool ActivationTable::have_all_contributed(ReductionKey key) const {
-  if (get_oldest_step() != key.step) return get_oldest_step() > key.step;
-  const LiveStep& step = live_steps_.begin()->second;
-  const auto count = step.contributor_counts.find(key.round);
-  return count != step.contributor_counts.end() && count->second >= step.live_count + step.finished_count;
-}
-
-void ActivationTable::count_contribution(const Contribution& contribution) {
-  constexpr std::uint64_t kMinRecordedBytes = 4096;
+void ActivationTable::set_contribution_bytes(const SafePoint& /*safe_point*/, std::uint64_t round,
+                                             std::uint64_t size_bytes) {
   constexpr std::size_t kMaxRecordedRoundCount = 1024;
-  const auto [step, round] = contribution.key;
-  ++live_steps_.at(step).contributor_counts[round];
-  const std::uint64_t size_bytes = contribution.values.size() * sizeof(double);
-  if (size_bytes < kMinRecordedBytes) return;
   if (contribution_bytes_.size() == kMaxRecordedRoundCount) contribution_bytes_.clear();
   contribution_bytes_[round] = size_bytes;
+}
+
+std::uint64_t ActivationTable::get_contribution_bytes(std::uint64_t round) const {
+  const auto found = contribution_bytes_.find(round);
+  return found == contribution_bytes_.end() ? 0 : found->second;
 }
 
 std::uint64_t ActivationTable::count_loan_bytes(const Activation& activation, std::span<const TaskIndex> tasks) const {
@@ -145,10 +152,8 @@ std::uint64_t ActivationTable::count_loan_bytes(const Activation& activation, st
   const StageGraph& graph = activation.execution.get_graph();
   for (const TaskIndex task : tasks) {
     const IndexRange contributions = graph.get_tasks()[task].contributions;
-    for (std::uint32_t index = contributions.begin; index < contributions.end; ++index) {
-      const auto found = contribution_bytes_.find(graph.get_contributions()[index].round);
-      if (found != contribution_bytes_.end()) size_bytes += found->second;
-    }
+    for (std::uint32_t index = contributions.begin; index < contributions.end; ++index)
+      size_bytes += get_contribution_bytes(graph.get_contributions()[index].round);
   }
   return size_bytes;
 }

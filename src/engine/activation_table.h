@@ -5,85 +5,87 @@
 
 #include <deque>
 #include <map>
+#include <mutex>
 #include <vector>
 
 #include "engine/activation.h"
+#include "engine/step_counts.h"
 #include "routing/router.h"
 
 namespace nudge {
 
-/// An activation is *admitted* if it is live or has finished here.
+class SafePoint;
+
+/// An activation is *admitted* if it is live or has finished here. The set of live activations changes only in a
+/// SafePoint, so a thread that holds the node lock or a WorkerState::lock can look them up.
 class ActivationTable {
  public:
   /// No activation with the same id is admitted. The address is valid for the life of the table.
-  Activation& add_activation(ActivationState state);
-  /// Finishes the activation's step, and admits its next one, which is at most its last_step.
-  void advance_step(Activation& activation, const Token& token, const Hash128& input_hash);
+  Activation& add_activation(const SafePoint& safe_point, ActivationState state);
   /// Finishes its step, unless it is gated: that one is then no longer admitted.
-  ActivationState remove_activation(Activation& activation);
+  ActivationState remove_activation(const SafePoint& safe_point, Activation& activation);
+  /// Makes count_loan_bytes include a contribution of `size_bytes` to `round`.
+  void set_contribution_bytes(const SafePoint& safe_point, std::uint64_t round, std::uint64_t size_bytes);
+
+  // Under the activation's lock.
+  /// Finishes the activation's step, and admits its next one, which is at most its last_step.
+  void advance_step(Activation& activation, const Token& token, const Hash128& input_hash,
+                    StepCounts::Changes& changes) const;
   /// Sets `size_bytes` from the patch's state.
   void update_size(Activation& activation);
-  void set_stage_seconds(Activation& activation, float seconds) {
-    stage_seconds_ += static_cast<double>(seconds) - std::exchange(activation.stage_seconds, seconds);
-  }
-  void count_contribution(const Contribution& contribution);
   /// As count_transfer_bytes, plus the contributions of `tasks` at the size of the last ones to their rounds.
   [[nodiscard]] std::uint64_t count_loan_bytes(const Activation& activation, std::span<const TaskIndex> tasks) const;
-  void drop_steps_through(Step step);
 
-  [[nodiscard]] Activation* find_live(ActivationId id) const { return find_predecessor(id, id.step); }
-  /// The patch's newest live activation of a step from `min_step` to `id.step`, or null.
-  [[nodiscard]] Activation* find_predecessor(ActivationId id, Step min_step) const {
-    const auto found = live_by_patch_.find(id.patch);
-    if (found == live_by_patch_.end()) return nullptr;
-    for (const auto& [step, live] : found->second) {
-      if (step <= id.step) return step >= min_step ? live : nullptr;
-    }
-    return nullptr;
-  }
-  void prefetch_lookup(PatchId patch) const { live_by_patch_.prefetch(patch); }
-  /// In an order that depends only on the sequence of calls.
-  [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
-  [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }
-  /// The sum over the live activations: about the task time of one stage of the node.
-  [[nodiscard]] double get_stage_seconds() const { return stage_seconds_; }
+  // Under the node lock.
+  void drop_steps_through(Step step);
   [[nodiscard]] std::optional<ActivationSummary> find_admitted(ActivationId id) const;
   /// In id order.
   [[nodiscard]] std::vector<ActivationSummary> list_admitted(Step step) const;
-  /// kMaxStep if no activation is live.
-  [[nodiscard]] Step get_oldest_step() const { return live_steps_.empty() ? kMaxStep : live_steps_.begin()->first; }
-  /// Null if there is none.
-  [[nodiscard]] const Activation* find_oldest_live() const;
-  /// True if no live activation, or successor of one, has yet to contribute to `key`.
-  [[nodiscard]] bool have_all_contributed(ReductionKey key) const;
+  [[nodiscard]] std::uint64_t get_contribution_bytes(std::uint64_t round) const;
+
+  /// Newest first. A patch has several only during a re-run.
+  [[nodiscard]] std::span<Activation* const> find_patch(PatchId patch) const {
+    const auto found = live_by_patch_.find(patch);
+    return found == live_by_patch_.end() ? std::span<Activation* const>() : found->second;
+  }
+  /// Returns the newest of the results of find_patch up to `step`, with its lock held by `guard`, or else null.
+  [[nodiscard]] static Activation* lock_predecessor(std::span<Activation* const> activations, Step step,
+                                                    std::unique_lock<PollingLock>& guard) {
+    for (Activation* live : activations) {
+      guard = std::unique_lock(live->lock);
+      if (live->current_step <= step) return live;
+      guard.unlock();
+    }
+    return nullptr;
+  }
+  /// Outside a SafePoint, the result may leave `id.step` at any time.
+  [[nodiscard]] Activation* find_live(ActivationId id) const;
+  void prefetch_lookup(PatchId patch) const { live_by_patch_.prefetch(patch); }
+  /// In an order that depends only on the sequence of calls.
+  [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
+
+  // Thread-safe.
+  [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_.load(std::memory_order_relaxed); }
+  /// The sum over the live activations: about the task time of one stage of the node.
+  [[nodiscard]] double get_stage_seconds() const { return stage_seconds_.load(std::memory_order_relaxed); }
+  void add_stage_seconds(double seconds) { stage_seconds_.fetch_add(seconds, std::memory_order_relaxed); }
+  [[nodiscard]] Step get_oldest_step() const { return counts_.get_oldest_step(); }
+  [[nodiscard]] const StepCounts& get_counts() const { return counts_; }
+  [[nodiscard]] StepCounts& get_counts() { return counts_; }
 
  private:
-  /// A step with live activations. The counts start when it gets the first one.
-  struct LiveStep {
-    std::size_t live_count = 0;
-    std::size_t finished_count = 0;
-    absl::flat_hash_map<std::uint64_t, std::size_t> contributor_counts;  ///< By reduction round.
-  };
-  /// Consecutive finished activations of a patch with one token. Only the first can have an input hash.
-  struct FinishedRange {
-    ActivationSummary first;
-    Step last_step;
-  };
-  using LiveEntry = std::pair<Step, Activation*>;
-
-  void add_finished_range(const Activation& activation, Step last_step);
-  void leave_step(Step step, bool is_finished);
+  void add_finished_range(Activation& activation, Step last_step) const;
 
   std::deque<Activation> pool_;
   std::vector<Activation*> unused_;
   std::vector<Activation*> live_;
-  /// Newest first. A patch has several only during a re-run.
-  absl::flat_hash_map<PatchId, SmallVector<LiveEntry, 1>> live_by_patch_;
-  absl::flat_hash_map<PatchId, std::vector<FinishedRange>> finished_by_patch_;
-  std::map<Step, LiveStep> live_steps_;
-  std::uint64_t live_bytes_ = 0;
-  double stage_seconds_ = 0;
+  absl::flat_hash_map<PatchId, SmallVector<Activation*, 1>> live_by_patch_;
+  absl::flat_hash_map<PatchId, std::vector<FinishedRange>> finished_by_patch_;  ///< Of the removed activations.
   std::map<std::uint64_t, std::uint64_t> contribution_bytes_;  ///< By round, only for large contributions.
+  std::atomic<Step> dropped_step_;
+  std::atomic<std::uint64_t> live_bytes_ = 0;
+  alignas(kCacheLineBytes) std::atomic<double> stage_seconds_ = 0;
+  StepCounts counts_;
 };
 
 }  // namespace nudge

@@ -1,15 +1,18 @@
 #include "engine/dispatcher.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "graph/application_call.h"
 
 namespace nudge {
 namespace {
 
-/// A batch takes at most this fraction of a worker's share of the ready compute tasks. The rest can still be stolen, or
-/// be overtaken by more urgent work.
-constexpr std::size_t kMinBatchesPerWorker = 4;
+// The lender hears of a node's tasks at about these intervals: while the ready queue has some, and otherwise.
+constexpr Duration kLenderInterval = std::chrono::microseconds(100);
+constexpr Duration kLenderIntervalWithoutTasks = std::chrono::milliseconds(1);
+/// While the node lock is busy, a worker computes for up to this long before it waits to make a report that is due.
+constexpr Duration kMaxReportDelay = std::chrono::milliseconds(3);
 
 /// See VisitBatch::Results::traced_jobs.
 std::vector<TracedJob> list_traced_jobs(JobBatch& batch) {
@@ -25,12 +28,10 @@ std::vector<TracedJob> list_traced_jobs(JobBatch& batch) {
 }  // namespace
 
 Dispatcher::Dispatcher(const EngineContext& context, Engine& engine)
-    : context_(context),
-      engine_(engine),
-      core_(engine.get_core()),
-      idle_worker_count_(context.platform.executor.get_worker_count()) {
-  while (workers_.size() < idle_worker_count_)
-    workers_.emplace_back(context.application, context.platform.clock.get_time());
+    : context_(context), engine_(engine), core_(engine.get_core()) {
+  for (std::size_t index = 0; index < context.platform.executor.get_worker_count(); ++index)
+    workers_.emplace_back(context.application, core_.get_workers().get_worker(index),
+                          context.platform.clock.get_time());
   context.platform.executor.set_job_source(*this);
 }
 
@@ -44,13 +45,21 @@ std::string Dispatcher::describe_running_tasks() const {
   return text;
 }
 
+std::uint64_t Dispatcher::get_started_job_count() const {
+  std::uint64_t count = 0;
+  for (const Worker& worker : workers_) count += worker.started_job_count;
+  return count;
+}
+
 void Dispatcher::submit_job(BackgroundJob job) {
   background_jobs_.push_back(std::move(job));
+  publish_demand();
   context_.platform.executor.wake_worker();
 }
 
 void Dispatcher::set_halted(bool is_halted) {
   if (std::exchange(is_halted_, is_halted) && !is_halted) context_.platform.executor.wake_worker();
+  publish_demand();
 }
 
 void Dispatcher::set_paused(bool is_paused) {
@@ -58,133 +67,204 @@ void Dispatcher::set_paused(bool is_paused) {
 }
 
 void Dispatcher::update_idle_times() {
-  if (idle_worker_count_ == 0) return;
-  const IdleCause cause = find_idle_cause();
+  const IdleCause cause = core_.get_idle_worker_count() > 0 ? find_idle_cause() : nullptr;
   for (Worker& worker : workers_) {
-    if (worker.idle_cause != nullptr) set_idle_cause(worker, cause);
+    core_.get_workers().access_worker(worker.state, [&] {
+      // A worker becomes idle only under the node lock.
+      if (worker.idle_cause != nullptr) set_idle_cause(worker, cause);
+      core_.merge_counters(worker.state);
+    });
   }
+}
+
+bool Dispatcher::needs_node_lock(Worker& worker) const {
+  const bool has_engine_job =
+      worker.job == &worker.visits || (worker.job == &worker.batch && worker.batch.is_measured());
+  return (worker.job != nullptr && !has_engine_job) || worker.traced_start_time || context_.trace.is_recording() ||
+         has_demand_.load(std::memory_order_relaxed) || engine_.was_stopped();
+}
+
+Dispatcher::ReportNeed Dispatcher::find_report_need(const Worker& worker) const {
+  const WorkerLedger& ledger = *worker.state.ledger;
+  if (ledger.is_urgent()) return ReportNeed::kUrgent;
+  // More halos are about to follow, and the lender's jobs do not precede these visits.
+  if (worker.overdue_time == Duration{} && core_.has_short_visits(worker.state)) return ReportNeed::kNone;
+  if (engine_.get_lender().get_demand() == TaskLender::Demand::kEveryJob) return ReportNeed::kUrgent;
+  const Duration node_time = worker.unreported_time / workers_.size();
+  const bool is_lender_due = node_time >= kLenderIntervalWithoutTasks ||
+                             (node_time >= kLenderInterval && core_.get_queues().find_queue(0, WorkerQueues::kTask));
+  if (!is_lender_due && !ledger.is_due() && !worker.state.owes_flush) return ReportNeed::kNone;
+  return worker.overdue_time < kMaxReportDelay ? ReportNeed::kDue : ReportNeed::kUrgent;
+}
+
+Job* Dispatcher::try_next_job(std::size_t worker_index, Duration cpu_time) {
+  if (workers_.size() == 1) return nullptr;
+  Worker& worker = workers_[worker_index];
+  Executor& executor = context_.platform.executor;
+  std::unique_lock guard(worker.state.lock);
+  if (needs_node_lock(worker)) return nullptr;
+  finish_engine_job(worker, cpu_time);
+  const bool was_idle = worker.idle_cause != nullptr;
+  Job* job = nullptr;
+  if (const ReportNeed need = was_idle ? ReportNeed::kNone : find_report_need(worker); need != ReportNeed::kNone) {
+    // Without work it takes the node lock anyway.
+    if (!core_.get_queues().find_queue(worker_index, ~0U)) return nullptr;
+    worker.overdue_time += std::max(cpu_time, Duration(1));
+    guard.unlock();
+    engine_.wake_workers(worker.state, 1);
+    executor.run_under_node_lock(need == ReportNeed::kUrgent, [&] { job = start_job(worker, report_ledger(worker)); });
+    if (job != nullptr || engine_.was_stopped()) return job;
+    guard.lock();
+  }
+  job = core_.assign_short_visits(worker.state, worker.visits) ? &worker.visits : assign_compute_job(worker, false);
+  start_job(worker, job);
+  guard.unlock();
+  if (job == nullptr) return nullptr;
+  // Jobs may have been queued while the workers were stopped.
+  worker.state.new_job_count += was_idle ? 1 : 0;
+  engine_.wake_workers(worker.state);
+  if (job == &worker.batch && worker.state.owes_flush)
+    executor.run_under_node_lock(false, [&] { engine_.flush_messages(worker.state, false); });
+  return job;
+}
+
+Job* Dispatcher::report_ledger(Worker& worker) {
+  engine_.apply_ledger(worker.state);
+  worker.overdue_time = {};
+  const bool is_packing = core_.has_short_visits(worker.state);
+  engine_.flush_messages(worker.state, false);
+  engine_.wake_workers();
+  if (is_stopped() || is_packing) return nullptr;
+  worker.unreported_time = {};
+  if (Job* job = engine_.get_lender().acquire_job(worker.state)) return job;
+  if (core_.get_queues().find_queue(0, WorkerQueues::kTask)) engine_.get_lender().on_dispatch();
+  return nullptr;
+}
+
+void Dispatcher::complete_job(std::size_t worker_index, Duration cpu_time) {
+  Worker& worker = workers_[worker_index];
+  if (worker.traced_start_time) {
+    const bool has_visits = worker.job == &worker.visits;
+    trace_jobs(worker, has_visits ? worker.visits.get_results().traced_jobs : list_traced_jobs(worker.batch));
+  }
+  if (worker.job == &worker.batch && !worker.batch.is_measured()) {
+    worker.job = nullptr;
+    const std::optional<std::string> error = worker.batch.take_background_error();
+    error ? engine_.fail_run(*error) : worker.batch.take_background_job().complete();
+  } else if (worker.job != nullptr && worker.job != &worker.batch && worker.job != &worker.visits) {
+    worker.job = nullptr;
+    worker.state.finish_tasks(context_.platform.clock.get_time(), cpu_time);
+    engine_.get_lender().complete_job(worker_index);
+  }
+  finish_engine_job(worker, cpu_time);
+  engine_.apply_ledger(worker.state);
+}
+
+void Dispatcher::finish_engine_job(Worker& worker, Duration cpu_time) {
+  const Job* job = std::exchange(worker.job, nullptr);
+  if (job == nullptr) return;
+  worker.unreported_time += cpu_time;
+  if (job == &worker.visits) return core_.finish_visits(worker.state, worker.visits);
+  worker.state.finish_tasks(context_.platform.clock.get_time(), cpu_time);
+  JobBatch& batch = worker.batch;
+  for (JobBatch::Item& item : batch.get_finished_items()) {
+    if (item.error) {
+      // The activation stays unfinished, so its step cannot commit.
+      worker.state.ledger->failures.push_back({item.work.activation->id.step, *item.error});
+      item = {};
+    } else {
+      core_.finish_task(worker.state, item.work, item.outputs, item.cpu_time);
+    }
+  }
+  for (const JobBatch::Item& item : batch.get_items().subspan(batch.get_finished_items().size()))
+    core_.cancel_task(worker.state, item.work);
+  batch.assign_work({});
+  core_.end_bookkeeping(worker.state);
 }
 
 Job* Dispatcher::acquire_job(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
-  Job* job = worker.job = assign_job(worker_index);
   const bool was_idle = worker.idle_cause != nullptr;
-  if (was_idle == (job != nullptr)) set_idle_cause(worker, was_idle ? nullptr : find_idle_cause());
+  Job* job = start_job(worker, assign_job(worker));
+  worker.overdue_time = {};
+  if (job == nullptr && !was_idle) set_idle_cause(worker, find_idle_cause());
 
-  engine_.flush_messages(idle_worker_count_ > 0, job == &worker.visits && !worker.visits.may_compute());
-  notify_lender(worker_index);
+  const bool is_packing = job == &worker.visits && !worker.visits.may_compute();
+  engine_.flush_messages(worker.state, is_packing);
+  if (job == nullptr ? !is_stopped() : job == &worker.batch && worker.batch.is_measured())
+    engine_.get_lender().on_dispatch();
+  worker.state.new_job_count += was_idle && job != nullptr ? 1 : 0;
+  engine_.wake_workers(worker.state);
+  engine_.wake_workers();
   if (job == nullptr) return nullptr;
 
-  ++started_job_count_;
-  engine_.wake_workers();
-  // Jobs may have been queued while the workers were stopped.
-  if (was_idle && core_.count_queued_jobs() + background_jobs_.size() > 0) context_.platform.executor.wake_worker();
-  if (context_.trace.is_recording() && (job == &worker.visits || job == worker.batch.get())) {
+  if (was_idle && !background_jobs_.empty()) context_.platform.executor.wake_worker();
+  if (context_.trace.is_recording() && (job == &worker.visits || job == &worker.batch)) {
     worker.visits.enable_tracing();
     worker.traced_start_time = context_.platform.clock.get_time();
   }
   return job;
 }
 
-void Dispatcher::notify_lender(std::size_t worker_index) {
-  const Worker& worker = workers_[worker_index];
-  if (worker.job == nullptr && !is_stopped()) return engine_.get_lender().on_dispatch(worker_index, 0);
-  if (worker.job != worker.batch.get() || !worker.batch->is_measured()) return;
-  double seconds = 0;
-  for (const JobBatch::Item& item : worker.batch->get_items()) seconds += item.work.estimated_seconds;
-  engine_.get_lender().on_dispatch(worker_index, seconds);
+bool Dispatcher::has_queued_job() const { return core_.get_queues().find_queue(0, ~0U) && !is_stopped(); }
+
+Job* Dispatcher::start_job(Worker& worker, Job* job) {
+  if (job == nullptr) return nullptr;
+  if (worker.idle_cause != nullptr) set_idle_cause(worker, nullptr);
+  ++worker.started_job_count;
+  return worker.job = job;
 }
 
-void Dispatcher::complete_job(std::size_t worker_index, Duration cpu_time) {
-  Worker& worker = workers_[worker_index];
-  const bool has_visits = worker.job == &worker.visits;
-  if (worker.traced_start_time) {
-    trace_jobs(worker_index, has_visits ? worker.visits.get_results().traced_jobs : list_traced_jobs(*worker.batch));
-  }
-  if (has_visits) {
-    core_.finish_visits(worker.visits);
-  } else {
-    if (worker.job->is_measured()) engine_.get_lender().on_compute_end(worker_index, cpu_time);
-    if (worker.job == worker.batch.get()) complete_batch(*worker.batch);
-  }
-  if (worker.has_taken_reserve) {
-    complete_batch(*worker.reserve);
-    worker.has_taken_reserve = false;
-  }
-  engine_.apply_effects();
-}
-
-Job* Dispatcher::take_reserve_job(std::size_t worker_index) {
-  Worker& worker = workers_[worker_index];
-  // A trace has one start time for each acquisition.
-  if (worker.reserve->get_items().empty() || worker.traced_start_time) return nullptr;
-  worker.has_taken_reserve = true;
-  return worker.reserve.get();
-}
-
-void Dispatcher::complete_batch(JobBatch& batch) {
-  if (const std::optional<std::string> error = batch.take_background_error()) return engine_.fail_run(*error);
-  if (batch.get_items().empty()) return batch.take_background_job().complete();
-  for (JobBatch::Item& item : batch.get_finished_items()) {
-    if (item.error) {
-      // The activation stays unfinished, so its step cannot commit.
-      engine_.fail_step(item.work.activation->id.step, *item.error);
-      item = {};
-    } else {
-      core_.finish_task(*item.work.activation, item.work.task, item.outputs, item.cpu_time);
-    }
-  }
-  cancel_items(batch, batch.get_finished_items().size());
-}
-
-void Dispatcher::cancel_items(JobBatch& batch, std::size_t first_index) {
-  for (const JobBatch::Item& item : batch.get_items().subspan(first_index)) {
-    core_.cancel_task(*item.work.activation, item.work.task);
-  }
-  batch.assign_work({});
-}
-
-Job* Dispatcher::assign_job(std::size_t worker_index) {
-  Worker& worker = workers_[worker_index];
-  if (is_stopped()) {
-    cancel_items(*worker.reserve, 0);
-    return nullptr;
-  }
+Job* Dispatcher::assign_job(Worker& worker) {
+  if (is_stopped()) return nullptr;
   if (!background_jobs_.empty()) {
-    worker.batch->assign_background_job(std::move(background_jobs_.front()));
+    worker.batch.assign_background_job(std::move(background_jobs_.front()));
     background_jobs_.pop_front();
-    return worker.batch.get();
+    publish_demand();
+    return &worker.batch;
   }
-  if (core_.assign_short_visits(worker.visits)) return &worker.visits;
-  std::swap(worker.batch, worker.reserve);
-  const auto is_batch_empty = [&worker] { return worker.batch->get_items().empty(); };
-  if (Job* job = is_batch_empty() ? engine_.get_lender().acquire_job(worker_index) : nullptr) return job;
-  if (is_batch_empty() && core_.has_task_before_visits()) assign_compute_tasks(*worker.batch);
-  if (is_batch_empty() && core_.assign_compute_visits(worker.visits, worker_index)) return &worker.visits;
-  if (is_batch_empty()) assign_compute_tasks(*worker.batch);
-  // Only with short tasks and a long queue is the lock often busy, and a reserve delays nothing much.
-  if (workers_.size() > 1 && worker.batch->get_items().size() > 1) assign_compute_tasks(*worker.reserve);
-  return is_batch_empty() ? nullptr : worker.batch.get();
+  if (core_.assign_short_visits(worker.state, worker.visits)) return &worker.visits;
+  worker.unreported_time = {};
+  if (Job* job = engine_.get_lender().acquire_job(worker.state)) return job;
+  return assign_compute_job(worker, true);
 }
 
-void Dispatcher::assign_compute_tasks(JobBatch& batch) {
-  ReadyQueue& queue = core_.get_queue();
-  const std::size_t max_count = core_.get_cost_model().has_recent_overrun()
-                                    ? 1
-                                    : queue.get_compute_task_count() / (kMinBatchesPerWorker * workers_.size());
-  popped_work_.clear();
-  queue.pop_compute_tasks(std::min(max_count, JobBatch::kMaxItemCount),
-                          static_cast<float>(to_seconds(JobBatch::kMaxComputeTime)), popped_work_);
-  batch.assign_work(popped_work_);
-  for (const ReadyWork& work : popped_work_) {
-    if (!work.activation->is_running()) engine_.get_lender().on_task_start(*work.activation, work.task);
-    core_.start_task(*work.activation, work.task);
+Job* Dispatcher::assign_compute_job(Worker& worker, bool has_node_lock) {
+  if (!has_node_lock && worker.idle_cause != nullptr &&
+      engine_.get_lender().get_demand() == TaskLender::Demand::kEveryJob)
+    return nullptr;
+  if (core_.has_task_before_visits(worker.state)) {
+    if (Job* job = assign_compute_tasks(worker, has_node_lock); job != nullptr || !has_node_lock) return job;
   }
+  if (core_.assign_compute_visits(worker.state, worker.visits)) return &worker.visits;
+  return assign_compute_tasks(worker, has_node_lock);
+}
+
+Job* Dispatcher::assign_compute_tasks(Worker& worker, bool has_node_lock) {
+  TaskLender& lender = engine_.get_lender();
+  const bool has_demand = lender.get_demand() != TaskLender::Demand::kNone;
+  if (has_demand && !has_node_lock) return nullptr;
+  // The lender sees a long task before it starts, since the other tasks of its patch cannot be lent while it runs.
+  const Duration max_time = std::max(JobBatch::kMaxComputeTime, kLenderInterval * std::ssize(workers_));
+  worker.popped_work.clear();
+  core_.pop_tasks(worker.state,
+                  has_node_lock ? std::numeric_limits<float>::infinity() : static_cast<float>(to_seconds(max_time)),
+                  worker.popped_work);
+  if (worker.popped_work.empty()) return nullptr;
+  worker.batch.assign_work(worker.popped_work);
+  double seconds = 0;
+  for (const ReadyWork& work : worker.popped_work) {
+    seconds += work.estimated_seconds;
+    std::function<void()> on_first_start;
+    if (has_demand) on_first_start = [&] { lender.on_task_start(*work.activation, work.task); };
+    core_.start_task(worker.state, work, on_first_start);
+  }
+  worker.state.start_tasks(context_.platform.clock.get_time(), seconds);
+  return &worker.batch;
 }
 
 /// Divides the worker's elapsed time among `jobs`: by their CPU times, or equally if those are not measured.
-void Dispatcher::trace_jobs(std::size_t worker_index, std::vector<TracedJob> jobs) {
-  Worker& worker = workers_[worker_index];
+void Dispatcher::trace_jobs(Worker& worker, std::vector<TracedJob> jobs) {
   Duration time = std::exchange(worker.traced_start_time, std::nullopt).value().time_since_epoch();
   const Duration end_time = context_.platform.clock.get_time().time_since_epoch();
   const auto get_weight = [](const TracedJob& job) { return std::max(job.end_time, Duration(1)); };
@@ -193,7 +273,7 @@ void Dispatcher::trace_jobs(std::size_t worker_index, std::vector<TracedJob> job
   for (TracedJob& job : jobs) {
     const double share = to_seconds(get_weight(job)) / to_seconds(remaining_weight);
     remaining_weight -= get_weight(job);
-    job.worker_index = static_cast<std::uint16_t>(worker_index);
+    job.worker_index = static_cast<std::uint16_t>(worker.state.index);
     job.start_time = time;
     job.end_time = time = std::min(time + from_seconds(share * to_seconds(end_time - time)), end_time);
     context_.trace.add_job(job);
@@ -202,11 +282,9 @@ void Dispatcher::trace_jobs(std::size_t worker_index, std::vector<TracedJob> job
 
 void Dispatcher::set_idle_cause(Worker& worker, IdleCause cause) {
   const TimePoint now = context_.platform.clock.get_time();
-  if (worker.idle_cause != nullptr) {
-    context_.counters.idle_times.*worker.idle_cause += now - worker.idle_since;
-    --idle_worker_count_;
-  }
-  if (cause != nullptr) ++idle_worker_count_;
+  if (worker.idle_cause != nullptr) worker.state.counters.idle_times.*worker.idle_cause += now - worker.idle_since;
+  if (worker.idle_cause == nullptr) ++core_.get_idle_worker_count();
+  if (cause == nullptr) --core_.get_idle_worker_count();
   worker.idle_cause = cause;
   worker.idle_since = now;
 }

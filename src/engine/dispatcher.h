@@ -3,8 +3,6 @@
 
 #include <atomic>
 #include <deque>
-#include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,6 +13,8 @@
 
 namespace nudge {
 
+/// A worker goes from job to job without the node lock. It takes that lock to *report* its ledger when that is due, for
+/// the jobs of other components, and before it sleeps. The only worker of a node takes it for every job.
 class Dispatcher final : private JobSource {
  public:
   Dispatcher(const EngineContext& context, Engine& engine);
@@ -24,62 +24,76 @@ class Dispatcher final : private JobSource {
   void set_halted(bool is_halted);
   /// While the run is paused or recovering, all idle time counts as recovery.
   void set_paused(bool is_paused);
-  /// Adds the idle time so far to the node's counters.
+  /// Adds the workers' counters, and their idle time so far, to the node's counters.
   void update_idle_times();
 
   /// One line for each task that a worker is running.
   [[nodiscard]] std::string describe_running_tasks() const;
-  [[nodiscard]] bool are_all_workers_idle() const { return idle_worker_count_ == workers_.size(); }
-  [[nodiscard]] std::uint64_t get_started_job_count() const { return started_job_count_; }
+  // In a safe point.
+  [[nodiscard]] bool are_all_workers_idle() const { return core_.get_idle_worker_count() == workers_.size(); }
+  [[nodiscard]] std::uint64_t get_started_job_count() const;
 
  private:
   using IdleCause = Duration IdleTimes::*;
 
-  struct Worker {
-    Worker(const Application& application, TimePoint now)
-        : batch(std::make_unique<JobBatch>(application)),
-          reserve(std::make_unique<JobBatch>(application)),
-          visits(application),
-          idle_since(now) {}
+  /// Accessed as its WorkerState is.
+  struct alignas(2 * kCacheLineBytes) Worker {
+    Worker(const Application& application, WorkerState& worker_state, TimePoint now)
+        : state(worker_state), batch(application), visits(application), idle_since(now) {}
 
-    std::unique_ptr<JobBatch> batch;
-    /// The worker's next compute tasks, if it has any items. They run early if the node lock is busy after `batch`.
-    std::unique_ptr<JobBatch> reserve;
+    WorkerState& state;
+    JobBatch batch;
     VisitBatch visits;
-    Job* job = nullptr;  ///< `batch`, `visits`, or one of the lender.
-    std::atomic<bool> has_taken_reserve = false;
+    Job* job = nullptr;  ///< `batch`, `visits`, or one of the lender. Null once it is completed.
     std::optional<TimePoint> traced_start_time;  ///< Of a job that started while a trace was recorded.
+    std::vector<ReadyWork> popped_work;          ///< Reused, so that the hot path does not allocate.
+    std::uint64_t started_job_count = 0;
+    Duration unreported_time{};  ///< In tasks since its last report.
+    Duration overdue_time{};     ///< In tasks since a report has been due.
 
     IdleCause idle_cause = &IdleTimes::recovery;  ///< Null while it has a job.
     TimePoint idle_since;
   };
+  enum class ReportNeed : std::uint8_t {
+    kNone,
+    kDue,  ///< Unless the node lock is busy.
+    kUrgent,
+  };
 
-  [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
+  [[nodiscard]] Job* try_next_job(std::size_t worker_index, Duration cpu_time) override;
   void complete_job(std::size_t worker_index, Duration cpu_time) override;
-  [[nodiscard]] Job* take_reserve_job(std::size_t worker_index) override;
+  [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
+  [[nodiscard]] bool has_queued_job() const override;
   [[nodiscard]] std::uint64_t get_state_bytes() const override { return core_.get_table().get_live_bytes(); }
 
-  [[nodiscard]] bool is_stopped() const { return is_halted_ || !engine_.may_start_jobs(); }
-  [[nodiscard]] Job* assign_job(std::size_t worker_index);
-  void assign_compute_tasks(JobBatch& batch);
-  void notify_lender(std::size_t worker_index);
-  void complete_batch(JobBatch& batch);
-  /// Queues the tasks from `first_index` on again, and empties `batch`.
-  void cancel_items(JobBatch& batch, std::size_t first_index);
-  void trace_jobs(std::size_t worker_index, std::vector<TracedJob> jobs);
+  // In the worker's bookkeeping.
+  /// True if its job, or the choice of the next one, needs the node lock.
+  [[nodiscard]] bool needs_node_lock(Worker& worker) const;
+  [[nodiscard]] ReportNeed find_report_need(const Worker& worker) const;
+  /// Completes its visits or compute tasks, if it has any.
+  void finish_engine_job(Worker& worker, Duration cpu_time);
+  /// Returns null if there is none, or if the next is a task that needs the node lock.
+  [[nodiscard]] Job* assign_compute_job(Worker& worker, bool has_node_lock);
+  [[nodiscard]] Job* assign_compute_tasks(Worker& worker, bool has_node_lock);
+  /// Returns `job`, which may be null.
+  Job* start_job(Worker& worker, Job* job);
   void set_idle_cause(Worker& worker, IdleCause cause);
-  [[nodiscard]] IdleCause find_idle_cause() const {
-    return is_paused_ ? &IdleTimes::recovery : engine_.find_idle_cause();
-  }
+
+  // Under the node lock.
+  /// Returns the lender's job for the worker, if it has one.
+  [[nodiscard]] Job* report_ledger(Worker& worker);
+  [[nodiscard]] Job* assign_job(Worker& worker);
+  void trace_jobs(Worker& worker, std::vector<TracedJob> jobs);
+  void publish_demand() { has_demand_.store(is_halted_ || !background_jobs_.empty(), std::memory_order_relaxed); }
+  [[nodiscard]] bool is_stopped() const { return is_halted_ || !engine_.may_start_jobs(); }
+  [[nodiscard]] IdleCause find_idle_cause() { return is_paused_ ? &IdleTimes::recovery : engine_.find_idle_cause(); }
 
   const EngineContext& context_;
   Engine& engine_;
   EngineCore& core_;
   std::deque<Worker> workers_;
-  std::size_t idle_worker_count_;
-  std::deque<BackgroundJob> background_jobs_;
-  std::vector<ReadyWork> popped_work_;  ///< Reused, so that the hot path does not allocate.
-  std::uint64_t started_job_count_ = 0;
+  std::atomic<bool> has_demand_ = false;  ///< Every worker must take the node lock before its next job.
+  alignas(kCacheLineBytes) std::deque<BackgroundJob> background_jobs_;
   bool is_halted_ = false;
   bool is_paused_ = false;
 };

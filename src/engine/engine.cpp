@@ -1,4 +1,5 @@
-// Epochs, commits, failures and the effects of the core. engine_tiles.cpp has the changes of owner.
+// Epochs, commits and failures. engine_ledgers.cpp has the reports of the workers, and engine_tiles.cpp the activations
+// that enter and leave the node.
 #include "engine/engine.h"
 
 #include <algorithm>
@@ -8,18 +9,8 @@
 namespace nudge {
 namespace {
 
-/// A visit finishes up to two steps, and begins the next.
-constexpr std::uint64_t kMaxNewStepsPerVisit = 3;
-/// Light patches are in several stages at once, so peers may need the halos of an older stage long before this node
-/// begins a new one. Those leave in this many parts per stage. See journal/visits.md.
-constexpr std::size_t kLateFlushesPerStage = 4;
-/// No heartbeat is sent while a callback holds the node lock. A slice takes some milliseconds.
-constexpr std::size_t kMaxChildrenPerSlice = 2048;
-constexpr Duration kSpawnSliceInterval = std::chrono::milliseconds(1);
-
-Hash128 get_record_hash(const FinishedStep& finished, std::size_t index) {
-  return finished.records.empty() ? Hash128{} : finished.records[index].hash;
-}
+/// Bounds the time of find_idle_cause. While workers are idle, most activations are in the oldest step.
+constexpr std::size_t kMaxIdleProbeCount = 32;
 
 }  // namespace
 
@@ -31,7 +22,8 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
             base_light_task_time),
       spill_files_(context.platform, [this] { context_.platform.executor.wake_worker(); }),
       reducer_(context.platform, context.messenger, spill_files_, context.resident_traffic_bytes,
-               {.is_locally_complete = [this](ReductionKey key) { return core_.get_table().have_all_contributed(key); },
+               {.is_locally_complete =
+                    [this](ReductionKey key) { return get_table().get_counts().have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
                 .on_load = [this] { deliver_loaded_inputs(); },
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); }}),
@@ -44,21 +36,25 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
       window_(context, reducer_),
       effect_timer_(context.platform.clock,
                     [this] {
-                      apply_effects();
-                      reducer_.forward_partials();
-                      report_progress();
+                      has_unreported_progress_ = true;
+                      apply_ledger(core_.get_workers().get_control());
                       wake_workers();
+                      router_.set_idle(core_.get_idle_worker_count() > 0);
                       router_.flush();
                     }),
       spawn_timer_(context.platform.clock, [this] { continue_spawn(); }) {}
 
 void Engine::on_view(const ViewPointer& view) {
+  const SafePoint safe_point = core_.enter_safe_point();
   is_recovering_ = true;
+  router_.reserve_step(core_.get_reserved_step());
+  router_.begin_stage(core_.get_newest_stage());
   record_context_.compressor.set_stored_byte_seconds(stored_byte_cost_.estimate_seconds(context_.platform));
   window_.on_view();
   reducer_.on_view(*view);
   router_.on_view(view);
   window_.set_gate(router_.get_known_step());
+  open_window();
   schedule_effects();
 }
 
@@ -73,8 +69,12 @@ void Engine::on_commit(const CommitRecord& commit) {
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
-  core_.drop_steps_through(commit.step);
-  open_window();
+  {
+    const SafePoint safe_point = core_.enter_safe_point();
+    router_.drop_maps_through(commit.step);
+    core_.drop_steps_through(safe_point, commit.step);
+    open_window();
+  }
   report_step_failure_if_due();
 }
 
@@ -84,11 +84,12 @@ void Engine::on_recovery_complete() {
 }
 
 void Engine::open_window() {
-  core_.open_steps(window_.get_limit());
+  core_.open_steps({window_.get_limit(), sampler_.get_step(), window_.get_final_step()});
   wake_workers();
 }
 
 void Engine::fail_run(const std::string& reason) {
+  was_stopped_ = true;
   if (!std::exchange(has_failed_, true)) context_.control.report_failure(reason);
 }
 
@@ -97,6 +98,7 @@ void Engine::fail_step(Step step, const std::string& reason) {
   step_failure_ = {step, reason};
   context_.platform.process.log(LogLevel::kInfo, fmt::format("the run will fail before step {}: {}", step, reason));
   window_.set_failed_step(step);
+  schedule_effects();
   report_step_failure_if_due();
 }
 
@@ -114,62 +116,17 @@ void Engine::report_step_failure_if_due() {
   if (step_failure_ && step_failure_->step <= window_.get_committed_step() + 1) fail_run(step_failure_->reason);
 }
 
-EngineQueries::VisitLimit Engine::reserve_steps(Step step, Step max_step) {
+EngineQueries::VisitLimit Engine::find_visit_limit(Step step, Step max_step) {
   const Step stored_step = window_.get_commit_step(step);
   Step last_step = std::min(max_step, stored_step);
-  if (last_step > step) {
-    last_step = std::max(step, std::min({last_step, window_.get_limit(), router_.get_last_step_of_owners(step),
-                                         sampler_.get_step() >= step ? sampler_.get_step() : kMaxStep,
-                                         context_.counters.computed_step + kMaxNewStepsPerVisit}));
-    router_.reserve_step(last_step);
-  }
+  if (last_step > step) last_step = std::max(step, std::min(last_step, router_.get_last_step_of_owners(step)));
   return {last_step, last_step == stored_step ? &record_context_ : nullptr};
 }
 
-void Engine::apply_effects() {
-  EngineEffects& effects = core_.get_effects();
-  const bool has_progress = !effects.contributions.empty() || !effects.step_work.empty();
-  for (const auto& [step, reason] : effects.failures) fail_step(step, reason);
-  for (const auto& [step, work] : effects.step_work) window_.add_step_work(step, *work);
-  for (const auto& [contribution, token] : effects.contributions) reducer_.add_contribution(contribution, token);
-  for (auto& [message, sender, is_deferrable] : effects.messages) {
-    const Step step = message.destination.step;
-    const std::uint64_t size_bytes = message.payload.size();
-    if (router_.send_message(std::move(message), is_deferrable)) window_.add_remote_bytes(step, size_bytes);
-  }
-  for (auto& [activation, finished] : effects.finished_steps) {
-    if (finished.end.spawned.size() <= kMaxChildrenPerSlice) {
-      finish_step(*activation, finished);
-    } else {
-      pending_spawns_.emplace_back(activation, std::move(finished));
-      spawn_timer_.start_unless_pending(kSpawnSliceInterval);
-    }
-  }
-  for (const auto& [activation, task] : effects.ready_tasks) lender_->on_task_ready(*activation, task);
-  unflushed_late_visit_count_ += effects.late_visit_count;
-  effects.clear();
-  core_.open_steps(window_.get_limit());
-  if (!has_progress) return;
-  reducer_.forward_partials();
-  report_progress();
-}
-
-void Engine::wake_workers() {
-  Executor& executor = context_.platform.executor;
-  const std::size_t job_count = core_.take_new_job_count();
-  for (std::size_t count = 0; count < job_count && count < executor.get_worker_count(); ++count) executor.wake_worker();
-}
-
-void Engine::flush_messages(bool has_idle_worker, bool is_packing) {
-  router_.set_idle(has_idle_worker);
-  router_.set_open_reduction(reducer_.has_open_contributions());
-  router_.begin_stage(core_.get_effects().newest_stage);
-  if (is_packing) return;
-  if (!has_idle_worker && kLateFlushesPerStage * unflushed_late_visit_count_ < core_.get_table().get_live().size()) {
-    return router_.flush();
-  }
-  unflushed_late_visit_count_ = 0;
-  router_.flush_all();
+bool Engine::may_start_jobs() {
+  const bool is_stopped = has_failed_ || router_.is_congested();
+  if (was_stopped() != is_stopped) was_stopped_ = is_stopped;
+  return !is_stopped;
 }
 
 bool Engine::has_pending_work() const {
@@ -178,15 +135,24 @@ bool Engine::has_pending_work() const {
          router_.has_background_work() || !pending_spawns_.empty();
 }
 
-Duration IdleTimes::*Engine::find_idle_cause() const {
+Duration IdleTimes::*Engine::find_idle_cause() {
   if (is_recovering_) return &IdleTimes::recovery;
-  const Activation* oldest = core_.get_table().find_oldest_live();
-  if (oldest != nullptr && oldest->is_running()) return &IdleTimes::no_work;
+  const std::vector<Activation*>& live = get_table().get_live();
+  const Step oldest_step = get_table().get_oldest_step();
   // Congestion lowers the limit below steps that have begun. Their patches then wait for neighbors that have not.
-  const Step step = oldest != nullptr ? oldest->id.step : context_.counters.computed_step;
-  if (step > window_.get_storage_limit()) return &IdleTimes::storage;
-  if (oldest == nullptr || oldest->phase == Activation::Phase::kGated) return &IdleTimes::no_work;
-  return oldest->awaited_keys.empty() ? &IdleTimes::halo_wait : &IdleTimes::reduction_wait;
+  const bool is_beyond_window =
+      (live.empty() ? context_.counters.computed_step : oldest_step) > window_.get_storage_limit();
+  if (live.empty()) return is_beyond_window ? &IdleTimes::storage : &IdleTimes::no_work;
+  for (std::size_t count = 0; count < std::min(live.size(), kMaxIdleProbeCount); ++count, ++probe_index_) {
+    const Activation& activation = *live[probe_index_ %= live.size()];
+    const std::lock_guard guard(activation.lock);
+    if (activation.current_step != oldest_step) continue;
+    if (activation.is_running()) return probed_idle_cause_ = &IdleTimes::no_work;
+    probed_idle_cause_ = activation.awaited_keys.empty() ? &IdleTimes::halo_wait : &IdleTimes::reduction_wait;
+    if (activation.phase == Activation::Phase::kGated) probed_idle_cause_ = &IdleTimes::no_work;
+    break;
+  }
+  return is_beyond_window ? &IdleTimes::storage : probed_idle_cause_;
 }
 
 std::string Engine::describe_waiting_tasks() const {
@@ -198,10 +164,12 @@ std::string Engine::describe_waiting_tasks() const {
 }
 
 void Engine::report_progress() {
-  const Step oldest_step = core_.get_table().get_oldest_step();
+  const Step oldest_step = collect_finished_steps();
   window_.report_steps_before(oldest_step);
   if (!is_recovering_) router_.set_oldest_step(oldest_step);
   sampler_.update_progress(oldest_step);
+  // The ledgers that were collected just now may complete a reduction, and hold messages.
+  if (has_unreported_progress_) schedule_effects();
 }
 
 bool Engine::deliver_message(PatchMessage& message) {
@@ -211,8 +179,11 @@ bool Engine::deliver_message(PatchMessage& message) {
 }
 
 void Engine::deliver_results() {
-  core_.deliver_results();
-  open_window();
+  {
+    const SafePoint safe_point = core_.enter_safe_point();
+    core_.deliver_results();
+    open_window();
+  }
   router_.flush_all();
   report_progress();
 }
@@ -220,68 +191,6 @@ void Engine::deliver_results() {
 void Engine::deliver_loaded_inputs() {
   core_.deliver_loaded_inputs();
   wake_workers();
-}
-
-void Engine::finish_step(Activation& activation, FinishedStep& finished) {
-  window_.add_successors(activation, finished.end);
-  finished.set_chunk_generation(activation, context_.storage.get_chunk_generation());
-  if (finished.end.continues && !finished.records.empty()) activation.load.add_record(finished.records.back());
-  if (activation.id.step < window_.get_final_step()) {
-    start_successors(activation, finished);
-  } else {
-    remove_activation(activation);
-  }
-  for (PatchRecord& record : finished.records) context_.storage.write_record(std::move(record));
-}
-
-void Engine::continue_spawn() {
-  auto& [activation, finished] = pending_spawns_.front();
-  if (finished.end.spawned.size() <= kMaxChildrenPerSlice) {
-    finish_step(*activation, finished);
-    pending_spawns_.pop_front();
-  } else {
-    finished.set_chunk_generation(*activation, context_.storage.get_chunk_generation());
-    FinishedStep slice = finished.take_children(kMaxChildrenPerSlice);
-    window_.add_successors(*activation, slice.end);
-    if (activation->id.step < window_.get_final_step()) {
-      sample_successors(*activation, slice.end, {});
-      start_children(*activation, slice);
-    }
-    for (PatchRecord& record : slice.records) context_.storage.write_record(std::move(record));
-  }
-  if (!pending_spawns_.empty()) spawn_timer_.start(kSpawnSliceInterval);
-  open_window();
-  schedule_effects();
-}
-
-void Engine::start_children(const Activation& activation, FinishedStep& finished) {
-  const Step step = activation.id.step;
-  for (std::size_t index = 0; index < finished.end.spawned.size(); ++index) {
-    ActivationState child{.last_repeated_step = activation.last_repeated_step,
-                          .load = activation.load,
-                          .execution = PatchExecution(std::move(finished.end.spawned[index])),
-                          .cost = CostModel::create_cost(&activation.cost)};
-    child.load.unamortized_seconds = 0;
-    if (!window_.is_stored(step)) child.uncommitted_reductions = activation.uncommitted_reductions;
-    child.begin_step(step + 1, get_record_hash(finished, index));
-    route_state(std::move(child));
-  }
-}
-
-void Engine::start_successors(Activation& activation, FinishedStep& finished) {
-  const auto [patch, step] = activation.id;
-  sample_successors(activation, finished.end, activation.load);
-  start_children(activation, finished);
-  if (window_.is_stored(step)) activation.uncommitted_reductions.clear();
-  const std::size_t child_count = finished.end.spawned.size();
-  if (finished.end.continues && step < activation.last_step && !router_.is_remote({patch, step + 1})) {
-    core_.continue_activation(activation, get_record_hash(finished, child_count));
-    return router_.reserve_step(step + 1);
-  }
-  ActivationState state = remove_activation(activation);
-  if (!finished.end.continues) return;
-  state.begin_step(step + 1, get_record_hash(finished, child_count));
-  route_state(std::move(state));
 }
 
 }  // namespace nudge

@@ -1,4 +1,4 @@
-// Connects the EngineCore to the rest of the node: it passes events in, and carries out the effects.
+// Connects the EngineCore to the rest of the node: it passes events in, and applies the ledgers of the workers.
 #pragma once
 
 #include <deque>
@@ -15,6 +15,7 @@
 
 namespace nudge {
 
+/// Its methods need the node lock, unless they say otherwise.
 class Engine final : private EngineQueries {
  public:
   /// See EngineCore for `base_light_task_time`.
@@ -26,7 +27,8 @@ class Engine final : private EngineQueries {
     reducer_.set_load_exchange(lender.get_load_exchange());
   }
 
-  /// Contributes everything retained again, because the old epoch's partial results are void.
+  /// Contributes everything retained again, because the old epoch's partial results are void. The other components
+  /// must get the view in the same SafePoint.
   void on_view(const ViewPointer& view);
   void on_commit(const CommitRecord& commit);
   /// Sends the waiting activations whose owners `table` names to them, and starts the own ones.
@@ -44,22 +46,28 @@ class Engine final : private EngineQueries {
   /// Takes an activation that has not started, and makes it live or sends it to its owner. Drops a repeated one.
   void admit_activation(ActivationState state);
 
-  /// Call after passing events to the core, and then call wake_workers.
-  void apply_effects();
-  /// Wakes one worker for each new job that is still queued.
-  void wake_workers();
-  /// On the event loop: calls both of the above, and sends the messages, after the current callback.
+  /// Passes on what is in the ledger of the calling worker, and in those of the others if that completes anything.
+  void apply_ledger(WorkerState& worker);
+  /// Applies the ledgers of all workers.
+  void collect_ledgers();
+  /// Wakes one worker for each job that the code under the node lock has queued, if it is still queued.
+  void wake_workers() { wake_workers(core_.get_workers().get_control()); }
+  /// The same for the calling worker, with any lock or none. It takes `own_job_count` of the jobs itself.
+  void wake_workers(WorkerState& worker, std::size_t own_job_count = 0);
+  /// On the event loop: applies its ledger, wakes workers and sends the messages, after the current callback.
   void schedule_effects() { effect_timer_.start_unless_pending(Duration::zero()); }
-  /// A worker has taken a job, or has found none. While `is_packing`, more halos are about to follow.
-  void flush_messages(bool has_idle_worker, bool is_packing);
+  /// The worker takes a job, or has found none. While `is_packing`, more halos are about to follow.
+  void flush_messages(WorkerState& worker, bool is_packing);
 
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   /// False after a failure, and while the messages wait for the disk or for their recipients.
-  [[nodiscard]] bool may_start_jobs() const { return !has_failed_ && !router_.is_congested(); }
-  /// True if the computation will go on without a message from another node.
+  [[nodiscard]] bool may_start_jobs();
+  /// Thread-safe. True if the last call of may_start_jobs has returned false, or the next one will.
+  [[nodiscard]] bool was_stopped() const { return was_stopped_.load(std::memory_order_relaxed); }
+  /// In a SafePoint. True if the computation will go on without a message from another node.
   [[nodiscard]] bool has_pending_work() const;
   /// What the oldest unfinished step waits for.
-  [[nodiscard]] Duration IdleTimes::*find_idle_cause() const;
+  [[nodiscard]] Duration IdleTimes::*find_idle_cause();
   /// The oldest reduction without which a step that is finished here cannot commit.
   [[nodiscard]] std::optional<ReductionKey> find_awaited_commit_reduction() const {
     return window_.find_awaited_commit_reduction(core_.get_table().get_oldest_step());
@@ -80,26 +88,30 @@ class Engine final : private EngineQueries {
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const override {
     return reducer_.find_result(key);
   }
-  [[nodiscard]] bool load_result(ReductionKey key) override { return reducer_.load_result(key); }
+  void load_result(ReductionKey key) override { std::ignore = reducer_.load_result(key); }
   void add_backlog_message(PatchMessage message) override { router_.add_backlog_message(std::move(message)); }
   [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key) override {
     return router_.take_backlog_message(key);
   }
-  [[nodiscard]] bool has_backlog() const override { return router_.has_backlog(); }
-  [[nodiscard]] bool is_remote(ActivationId id) const override { return router_.is_remote(id); }
-  [[nodiscard]] VisitLimit reserve_steps(Step step, Step max_step) override;
-  [[nodiscard]] bool needs_ready_queue(const Activation& activation) override {
-    return lender_->select_for_audit(activation);
+  [[nodiscard]] bool is_remote(ActivationId id, OwnerCache& cache) const override {
+    return router_.is_remote(id, cache);
   }
+  [[nodiscard]] VisitLimit find_visit_limit(Step step, Step max_step) override;
 
+  void take_ledger(WorkerState& worker);
+  void apply_outputs(WorkerLedger& ledger);
+  void apply_finished_steps(WorkerLedger& ledger);
+  /// Returns the oldest live step, once the ledgers have been applied that hold anything of the steps before it.
+  Step collect_finished_steps();
   void report_step_failure_if_due();
   /// Tells storage, the router and the sampler which steps are finished here.
   void report_progress();
   bool deliver_message(PatchMessage& message);
   void deliver_results();
   void deliver_loaded_inputs();
-  void finish_step(Activation& activation, FinishedStep& finished);
-  void start_successors(Activation& activation, FinishedStep& finished);
+  void finish_step(const SafePoint& safe_point, Activation& activation, FinishedStep& finished);
+  void add_step_output(const Activation& activation, const StepEnd& end);
+  void start_successors(const SafePoint& safe_point, Activation& activation, FinishedStep& finished);
   void start_children(const Activation& activation, FinishedStep& finished);
   /// Starts one slice of the children of the first of `pending_spawns_`. The last slice finishes the parent's step.
   void continue_spawn();
@@ -108,7 +120,7 @@ class Engine final : private EngineQueries {
   /// As admit_activation, but leaves the activation gated.
   void route_state(ActivationState state);
   /// Returns its undelivered messages to the router.
-  ActivationState remove_activation(Activation& activation);
+  ActivationState remove_activation(const SafePoint& safe_point, Activation& activation);
   void send_to_owner(const ActivationState& state);
   void receive_state(const RoutedState& routed);
   /// True if the activation was admitted before. Fails the run if it then had another state.
@@ -128,11 +140,19 @@ class Engine final : private EngineQueries {
   std::size_t unflushed_late_visit_count_ = 0;
   bool is_recovering_ = true;
   bool has_failed_ = false;
+  bool has_unreported_progress_ = false;  ///< A ledger has had contributions or finished steps.
+  /// Is exchanged for a worker's ledger, so that the worker can go on while that is applied. Null meanwhile.
+  std::unique_ptr<WorkerLedger> spare_ledger_ = std::make_unique<WorkerLedger>();
+  std::uint64_t collected_version_ = 0;  ///< See StepCounts::Progress.
+  Step announced_step_;                  ///< The computed step of which the lender knows.
+  std::size_t probe_index_ = 0;          ///< Of the live activation that find_idle_cause has looked at last.
+  Duration IdleTimes::*probed_idle_cause_ = &IdleTimes::halo_wait;
   /// The activations whose children are started in slices. Each stays live and visited until its last one, so that no
   /// recovery, reduction or commit takes its step as finished.
   std::deque<std::pair<Activation*, FinishedStep>> pending_spawns_;
   Timer effect_timer_;
   Timer spawn_timer_;
+  alignas(kCacheLineBytes) std::atomic<bool> was_stopped_ = false;
 };
 
 }  // namespace nudge

@@ -1,5 +1,5 @@
-// The steps and inputs of activations. engine_core_visits.cpp has their visits, and engine_core_tasks.cpp their tasks
-// in the ready queue.
+// The steps of activations, and the counters. engine_core_inputs.cpp has their messages and reductions,
+// engine_core_visits.cpp their visits, and engine_core_tasks.cpp their tasks in the ready queue.
 #include "engine/engine_core.h"
 
 #include <algorithm>
@@ -11,35 +11,14 @@ namespace {
 constexpr Duration kLightTaskTimePerByte = std::chrono::nanoseconds(4);
 /// A task delays the results of its batch, and the other visits in it.
 constexpr Duration kMaxLightTaskTime = std::chrono::milliseconds(5);
-/// The ranges of the workers are computed again once one in this many patches is new.
+/// The ranges of the workers are computed again once one in this many patches has come or gone.
 constexpr std::size_t kPatchesPerUnassignedPatch = 8;
-constexpr std::size_t kMailboxStageCount = 3;
-
-/// False while a visit owns the execution. The visit that follows drops such a message.
-bool is_repeated_message(const Activation& activation, const PatchMessage& message) {
-  return activation.phase == Activation::Phase::kInStage && !activation.mailbox.may_await(message) &&
-         activation.execution.is_repeated(message);
-}
-
-/// True if the mailbox holds more than the messages of a few stages, and more than the size of its patch. A sender can
-/// be any number of stages ahead unless it also receives from its destination.
-bool is_mailbox_full(const Activation& activation, const PatchMessage& message) {
-  const std::size_t count = activation.mailbox.count_messages();
-  return count > kMailboxStageCount * (activation.max_port_count + 1) &&
-         count * (sizeof message + message.payload.size()) > activation.size_bytes;
-}
+/// Bounds the bookkeeping before one job, for which a safe point may wait.
+constexpr std::size_t kMaxResumedCount = 4096;
+/// Bounds the size of the counters, which every node reports.
+constexpr std::size_t kMaxKernelNameCount = 64;
 
 }  // namespace
-
-void EngineEffects::clear() {
-  messages.clear();
-  contributions.clear();
-  step_work.clear();
-  finished_steps.clear();
-  ready_tasks.clear();
-  failures.clear();
-  late_visit_count = 0;
-}
 
 EngineCore::EngineCore(const Application& application, EngineQueries& queries, NodeCounters& counters,
                        std::size_t worker_count, Duration base_light_task_time)
@@ -48,164 +27,200 @@ EngineCore::EngineCore(const Application& application, EngineQueries& queries, N
       counters_(counters),
       worker_count_(worker_count),
       base_light_task_time_(base_light_task_time),
-      visits_(worker_count) {}
+      workers_(worker_count),
+      queues_(worker_count),
+      idle_worker_count_(worker_count) {}
 
 Duration EngineCore::get_light_task_time(const Activation& activation) const {
   const auto size_bytes = static_cast<Duration::rep>(activation.size_bytes);
   return base_light_task_time_ + std::min(kLightTaskTimePerByte * size_bytes, kMaxLightTaskTime);
 }
 
-Activation& EngineCore::add_activation(ActivationState state) {
+Activation& EngineCore::add_activation(const SafePoint& safe_point, ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
-  Activation& activation = table_.add_activation(std::move(state));
-  activation.runs_inline = false;
+  Activation& activation = table_.add_activation(safe_point, std::move(state));
+  activation.runs_inline = activation.needs_ready_queue = false;
   activation.max_port_count = static_cast<std::uint32_t>(activation.neighbors.size());
+  activation.next_worker_index = static_cast<std::uint32_t>(activation.table_index % worker_count_);
   ++unassigned_count_;
-  gate_activation(activation);
+  gate_activation(workers_.get_control(), activation);
+  workers_.get_control().gated[activation.id.step].push_back({{&activation, activation.serial}, true});
   return activation;
 }
 
-void EngineCore::continue_activation(Activation& activation, const Hash128& input_hash) {
-  table_.advance_step(activation, activation.execution.get_state().get_token(), input_hash);
+void EngineCore::continue_activation(const SafePoint& /*safe_point*/, Activation& activation,
+                                     const Hash128& input_hash) {
+  advance_activation(workers_.get_control(), activation, input_hash);
+  end_bookkeeping(workers_.get_control());
+}
+
+void EngineCore::advance_activation(WorkerState& worker, Activation& activation, const Hash128& input_hash) {
+  table_.advance_step(activation, activation.execution.get_state().get_token(), input_hash, worker.count_changes);
   activation.execution.begin_step(activation.id.step);
   activation.visit_time = activation.measurements.longest_task_time;
   activation.runs_inline = activation.visit_time <= get_light_task_time(activation);
-  gate_activation(activation);
+  gate_activation(worker, activation);
+  if (activation.id.step <= limits_.open_step) return start_step(worker, activation);
+  worker.gated[activation.id.step].push_back({{&activation, activation.serial}, true});
 }
 
-void EngineCore::gate_activation(Activation& activation) {
+void EngineCore::gate_activation(WorkerState& worker, Activation& activation) {
+  raise_value(reserved_step_, activation.id.step);
   table_.update_size(activation);
-  cost_model_.begin_step(activation.id.patch, activation.id.step, activation.cost);
+  worker.cost_model.begin_step(activation.id.patch, activation.id.step, activation.cost);
   activation.measurements = {};
   activation.phase = Activation::Phase::kGated;
-  gated_[activation.id.step].push_back(&activation);
 }
 
-ActivationState EngineCore::remove_activation(Activation& activation, std::vector<PatchMessage>& messages) {
-  NUDGE_CHECK(activation.visit_list == nullptr && !activation.execution.has_stage());
-  if (activation.phase == Activation::Phase::kGated) std::erase(gated_.at(activation.id.step), &activation);
+void EngineCore::start_step(WorkerState& worker, Activation& activation) {
+  // A visit runs the tasks of a patch one after another, so it takes several patches to occupy each worker.
+  const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * worker_count_;
+  const bool is_audited = std::exchange(activation.needs_ready_queue, false) || !allows_inline_tasks_;
+  activation.runs_inline = activation.runs_inline && has_enough_patches && !is_audited;
+  activation.worker_index = activation.next_worker_index;
+  activation.phase = Activation::Phase::kQueued;
+  erase_all(activation.tasks);
+  queue_visit(worker, activation);
+}
+
+ActivationState EngineCore::remove_activation(const SafePoint& safe_point, Activation& activation,
+                                              std::vector<PatchMessage>& messages) {
+  NUDGE_CHECK(activation.list_index == Activation::kNotQueued && !activation.execution.has_stage());
   activation.mailbox.take_messages(messages);
-  return table_.remove_activation(activation);
+  ++unassigned_count_;
+  return table_.remove_activation(safe_point, activation);
 }
 
 void EngineCore::assign_workers() {
-  std::vector<std::pair<PatchId, std::size_t>> ids;
-  for (const Activation* live : table_.get_live()) ids.emplace_back(live->id.patch, ids.size());
-  std::ranges::sort(ids);
-  for (std::size_t rank = 0; rank < ids.size(); ++rank) {
-    table_.get_live()[ids[rank].second]->worker_index = static_cast<std::uint32_t>(rank * worker_count_ / ids.size());
-  }
+  const SafePoint safe_point = enter_safe_point();
+  std::vector<std::pair<PatchId, Activation*>> ids;
+  for (Activation* live : table_.get_live()) ids.emplace_back(live->id.patch, live);
+  std::ranges::stable_sort(ids, {}, &std::pair<PatchId, Activation*>::first);
+  for (std::size_t rank = 0; rank < ids.size(); ++rank)
+    ids[rank].second->next_worker_index = static_cast<std::uint32_t>(rank * worker_count_ / ids.size());
   unassigned_count_ = 0;
 }
 
-void EngineCore::open_steps(Step last_step) {
-  // A visit runs the tasks of a patch one after another, so it takes several patches to occupy each worker.
-  const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * worker_count_;
-  for (; !gated_.empty() && gated_.begin()->first <= last_step; gated_.erase(gated_.begin())) {
-    for (Activation* activation : gated_.begin()->second) {
-      activation->runs_inline =
-          activation->runs_inline && has_enough_patches && !queries_.needs_ready_queue(*activation);
-      if (activation->runs_inline && kPatchesPerUnassignedPatch * unassigned_count_ > table_.get_live().size())
-        assign_workers();
-      activation->phase = Activation::Phase::kQueued;
-      erase_all(activation->tasks);
-      queue_visit(*activation);
+void EngineCore::open_steps(const StepLimits& limits) {
+  if (worker_count_ > 1 && kPatchesPerUnassignedPatch * unassigned_count_ > table_.get_live().size()) assign_workers();
+  const auto release_gated = [&](WorkerState& worker) {
+    for (auto& gated = worker.gated; !gated.empty() && gated.begin()->first <= limits.open_step;
+         gated.erase(gated.begin()))
+      release_activations(worker, gated.begin()->second);
+  };
+  if (limits == limits_) return release_gated(workers_.get_control());
+  const SafePoint safe_point = enter_safe_point();
+  limits_ = limits;
+  std::ranges::for_each(workers_.get_all(), release_gated);
+}
+
+void EngineCore::release_activations(const WorkerState& worker, std::vector<ReleasedActivation>& activations) {
+  workers_.get_control().new_job_count += activations.size();
+  const auto queue = queues_.lock_queue(worker.index);
+  if (queue->released.empty()) return queue->released.swap(activations);
+  queue->released.insert(queue->released.end(), activations.begin(), activations.end());
+}
+
+void EngineCore::resume_activations(WorkerState& worker, std::size_t queue_index) {
+  {
+    const auto queue = queues_.lock_queue(queue_index);
+    std::vector<ReleasedActivation>& released = queue->released;
+    const auto first = released.end() - static_cast<std::ptrdiff_t>(std::min(released.size(), kMaxResumedCount));
+    worker.released.assign(first, released.end());
+    released.erase(first, released.end());
+  }
+  for (const ReleasedActivation& released : worker.released) released.reference.activation->prefetch_delivery_state();
+  for (const auto& [reference, is_gated] : worker.released) {
+    Activation& activation = *reference.activation;
+    const std::lock_guard guard(activation.lock);
+    if (activation.serial != reference.serial) continue;
+    if (is_gated) {
+      start_step(worker, activation);
+    } else if (activation.phase == Activation::Phase::kInStage && !activation.awaited_keys.empty()) {
+      queue_visit(worker, activation);
     }
   }
 }
 
-std::vector<Activation*> EngineCore::list_gated_after(Step step) const {
+std::vector<Activation*> EngineCore::take_gated(const SafePoint& /*safe_point*/, Step step,
+                                                const std::function<bool(ActivationId)>& must_leave) {
   std::vector<Activation*> activations;
-  for (auto entry = gated_.upper_bound(step); entry != gated_.end(); ++entry) {
-    activations.insert(activations.end(), entry->second.begin(), entry->second.end());
+  for (WorkerState& worker : workers_.get_all()) {
+    for (auto entry = worker.gated.upper_bound(step); entry != worker.gated.end(); ++entry) {
+      std::erase_if(entry->second, [&](const ReleasedActivation& gated) {
+        if (!must_leave(gated.reference.activation->id)) return false;
+        activations.push_back(gated.reference.activation);
+        return true;
+      });
+    }
   }
   return activations;
 }
 
-void EngineCore::update_load(Activation& activation, Duration task_time) {
-  counters_.computed_step = std::max(counters_.computed_step, activation.id.step);
+void EngineCore::drop_steps_through(const SafePoint& /*safe_point*/, Step step) {
+  table_.drop_steps_through(step);
+  results_.erase_results([&](ReductionKey key) { return key.step <= step && queries_.find_result(key) == nullptr; });
+}
+
+void EngineCore::update_load(WorkerState& worker, Activation& activation, Duration task_time) {
+  raise_value(computed_step_, activation.id.step);
   const bool was_unamortized = activation.load.unamortized_seconds > 0;
   activation.load.add_step(task_time);
-  if (was_unamortized && activation.load.unamortized_seconds == 0) --counters_.unprofitable_migrations;
+  if (was_unamortized && activation.load.unamortized_seconds == 0) ++worker.counters.amortized_migration_count;
 }
 
-bool EngineCore::deliver_message(PatchMessage& message) {
-  Activation* activation = table_.find_predecessor(message.destination, Step{});
-  // A new epoch repeats the messages to finished activations and stages, which drop them.
-  if (activation == nullptr) return table_.find_admitted(message.destination).has_value();
-  if (!is_repeated_message(*activation, message)) add_message(*activation, message);
-  return true;
+void EngineCore::end_bookkeeping(WorkerState& worker) {
+  worker.ledger->has_progress |= table_.get_counts().apply_changes(worker.count_changes);
+  if (worker.stage_seconds_change != 0) table_.add_stage_seconds(std::exchange(worker.stage_seconds_change, 0));
 }
 
-void EngineCore::add_message(Activation& activation, PatchMessage& message) {
-  if (is_mailbox_full(activation, message) &&
-      !(activation.phase == Activation::Phase::kInStage && activation.execution.is_received_in_stage(message))) {
-    return queries_.add_backlog_message(std::move(message));
+void EngineCore::begin_node_stage(WorkerState& worker, StagePosition stage) {
+  const std::uint32_t stage_index = std::min(stage.stage_index, kMaxStageIndex);
+  worker.owes_flush |= raise_value(newest_stage_, make_stage_key(stage.step, stage_index));
+}
+
+StagePosition EngineCore::get_newest_stage() const {
+  const StageKey key = newest_stage_.load(std::memory_order_relaxed);
+  return {Step{key >> kStageBits}, static_cast<std::uint32_t>(key & kMaxStageIndex)};
+}
+
+void EngineCore::merge_counters(WorkerState& worker) {
+  WorkerCounters& added = worker.counters;
+  for (const KernelTimes::Entry& entry : added.kernel_times.get_entries()) count_tasks(entry);
+  added.kernel_times.clear();
+  counters_.computed_step = computed_step_.load(std::memory_order_relaxed);
+  counters_.tasks_reexecuted += std::exchange(added.reexecuted_task_count, 0);
+  counters_.unprofitable_migrations -= std::exchange(added.amortized_migration_count, 0);
+  std::vector<std::uint64_t>& bucket_counts = counters_.halo_task_wait.bucket_counts;
+  bucket_counts.resize(std::max(bucket_counts.size(), added.halo_task_wait.bucket_counts.size()));
+  std::ranges::transform(added.halo_task_wait.bucket_counts, bucket_counts, bucket_counts.begin(), std::plus());
+  added.halo_task_wait.bucket_counts.clear();
+  for (const auto cause : {&IdleTimes::halo_wait, &IdleTimes::reduction_wait, &IdleTimes::no_work, &IdleTimes::storage,
+                           &IdleTimes::recovery})
+    counters_.idle_times.*cause += std::exchange(added.idle_times.*cause, {});
+}
+
+void EngineCore::count_tasks(const KernelTimes::Entry& tasks) {
+  counters_.tasks_executed += tasks.task_count;
+  counters_.task_cpu_time += tasks.cpu_time;
+  KernelTime<Duration>*& counter = kernel_counters_[tasks.kernel];
+  if (counter == nullptr) {
+    const std::string name = application_.get_kernel_name(tasks.kernel);
+    const bool is_listed = counters_.kernel_times.size() < kMaxKernelNameCount || counters_.kernel_times.contains(name);
+    counter = &counters_.kernel_times[is_listed ? name : "(other)"];
   }
-  activation.mailbox.add_message(std::move(message));
-  if (activation.mailbox.is_wait_over()) queue_visit(activation);
+  counter->task_count += tasks.task_count;
+  counter->cpu_time += tasks.cpu_time;
 }
 
-void EngineCore::take_backlog_messages(Activation& activation) {
-  if (!queries_.has_backlog()) return;
-  const std::span<const StageGraph::Port> ports = activation.execution.get_graph().get_receives();
-  for (std::size_t index = 0; index < ports.size(); ++index) {
-    if (activation.execution.has_message(index)) continue;
-    const MessageKey key{activation.id.step, activation.id.patch, ports[index].peer, ports[index].tag};
-    if (std::optional<PatchMessage> message = queries_.take_backlog_message(key))
-      activation.mailbox.add_message(std::move(*message));
-  }
-}
-
-void EngineCore::deliver_loaded_inputs() {
-  for (Activation* live : table_.get_live()) {
-    if (live->phase != Activation::Phase::kInStage) continue;
-    take_backlog_messages(*live);
-    const auto is_resident = [this](ReductionKey key) { return queries_.find_result(key) != nullptr; };
-    if (live->mailbox.is_wait_over() || std::ranges::any_of(live->awaited_keys, is_resident)) queue_visit(*live);
-  }
-}
-
-void EngineCore::send_messages(std::span<SentMessage> messages) {
-  // Each pass loads what the next one needs, so that the cache misses under the node lock overlap.
-  for (const SentMessage& sent : messages) table_.prefetch_lookup(sent.message.destination.patch);
-  destinations_.clear();
-  for (const SentMessage& sent : messages) {
-    Activation* destination = table_.find_predecessor(sent.message.destination, last_move_step_);
-    if (destination != nullptr) destination->prefetch_delivery_state();
-    destinations_.push_back(destination);
-  }
-  for (const Activation* destination : destinations_) {
-    if (destination != nullptr) destination->mailbox.prefetch_next_element();
-  }
-  for (std::size_t index = 0; index < messages.size(); ++index) {
-    if (Activation* destination = destinations_[index]) {
-      // A patch that runs again repeats its messages. The check loads more of the destination, so it awaits a backlog.
-      const bool has_backlog = destination->mailbox.count_early_messages() > 2 * destination->port_count;
-      if (!has_backlog || !is_repeated_message(*destination, messages[index].message))
-        add_message(*destination, messages[index].message);
-    } else {
-      messages[index].sender->is_on_border = true;
-      effects_.messages.push_back(std::move(messages[index]));
-    }
-  }
-}
-
-void EngineCore::add_contribution(Activation& activation, Contribution& contribution) {
-  table_.count_contribution(contribution);
-  if (contribution.lifetime == Lifetime::kPersistent) activation.uncommitted_reductions.push_back(contribution.key);
-  effects_.contributions.emplace_back(std::move(contribution), activation.token);
-}
-
-void EngineCore::deliver_results() {
-  std::erase_if(reduction_waiters_, [this](const auto& entry) {
-    if (queries_.find_result(entry.first) == nullptr) return false;
-    for (Activation* waiter : entry.second) queue_visit(*waiter);
-    return true;
-  });
+std::optional<Duration> EngineCore::find_mean_task_time(std::uint32_t kernel) const {
+  const auto found = kernel_counters_.find(kernel);
+  if (found == kernel_counters_.end() || found->second->task_count == 0) return std::nullopt;
+  return found->second->cpu_time / static_cast<Duration::rep>(found->second->task_count);
 }
 
 std::vector<PatchExecution> EngineCore::list_waiting_executions() const {
+  const SafePoint safe_point = enter_safe_point();
   std::vector<PatchExecution> executions;
   for (const Activation* live : table_.get_live()) {
     if (live->id.step > table_.get_oldest_step() || live->phase != Activation::Phase::kInStage) continue;

@@ -75,15 +75,16 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
   Activation& add_patch(std::uint64_t index, Step step) {
     ActivationState state{.execution = PatchExecution(PatchState::create_initial(application, index))};
     state.begin_step(step, {});
-    Activation& activation = core.add_activation(std::move(state));
+    Activation& activation = core.add_activation(core.enter_safe_point(), std::move(state));
     std::erase_if(undelivered_messages, [this](PatchMessage& message) { return core.deliver_message(message); });
     return activation;
   }
 
   [[nodiscard]] bool assign_visits(std::size_t worker_index) {
-    core.open_steps(open_step);
+    core.open_steps({.open_step = open_step, .final_step = kLastStep});
+    WorkerState& worker = core.get_workers().get_worker(worker_index);
     VisitBatch& batch = batches.at(worker_index);
-    return core.assign_short_visits(batch) || core.assign_compute_visits(batch, worker_index);
+    return core.assign_short_visits(worker, batch) || core.assign_compute_visits(worker, batch);
   }
   void finish_visits(std::size_t worker_index) {
     VisitBatch& batch = batches.at(worker_index);
@@ -91,20 +92,24 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
     do {
       batch.run();
     } while (batch.advance(batch.is_measured() ? task_time : Duration{}));
-    core.finish_visits(batch);
-    apply_effects();
+    core.finish_visits(core.get_workers().get_worker(worker_index), batch);
+    apply_ledgers();
   }
   /// Returns false if the ready queue is empty.
   bool run_queued_task() {
     std::vector<ReadyWork> work;
-    core.get_queue().pop_compute_tasks(1, 0, work);
+    WorkerState& worker = core.get_workers().get_worker(0);
+    core.pop_tasks(worker, 1, work);
     if (work.empty()) return false;
     TaskOutputs outputs;
-    core.start_task(*work[0].activation, work[0].task);
-    work[0].activation->execution.run_task(application, work[0].task, outputs);
-    const int factor = work[0].activation->id.patch == kSlowPatch ? slow_patch_factor : 1;
-    core.finish_task(*work[0].activation, work[0].task, outputs, factor * task_time);
-    ++queued_task_count;
+    for (const ReadyWork& item : work) {
+      core.start_task(worker, item);
+      item.activation->execution.run_task(application, item.task, outputs);
+      const int factor = item.activation->id.patch == kSlowPatch ? slow_patch_factor : 1;
+      core.finish_task(worker, item, outputs, factor * task_time);
+      ++queued_task_count;
+    }
+    core.end_bookkeeping(worker);
     return true;
   }
   void run_until_idle() {
@@ -136,7 +141,7 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
   [[nodiscard]] const ResolvedReduction* find_result(ReductionKey key) const override {
     return result && result->key == key ? &*result : nullptr;
   }
-  [[nodiscard]] bool load_result(ReductionKey /*key*/) override { return false; }
+  void load_result(ReductionKey /*key*/) override {}
   void add_backlog_message(PatchMessage message) override {
     backlog_[{message.destination.step, message.destination.patch, message.source, message.tag}] = message;
   }
@@ -144,27 +149,27 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
     const auto entry = backlog_.extract(key);
     return entry ? std::optional(entry.mapped()) : std::nullopt;
   }
-  [[nodiscard]] bool has_backlog() const override { return !backlog_.empty(); }
-  [[nodiscard]] bool is_remote(ActivationId /*id*/) const override { return false; }
-  [[nodiscard]] VisitLimit reserve_steps(Step /*step*/, Step max_step) override {
-    return {std::min(max_step, open_step)};
-  }
-  [[nodiscard]] bool needs_ready_queue(const Activation& /*activation*/) override { return false; }
+  [[nodiscard]] bool is_remote(ActivationId /*id*/, OwnerCache& /*cache*/) const override { return false; }
+  [[nodiscard]] VisitLimit find_visit_limit(Step /*step*/, Step max_step) override { return {max_step}; }
 
-  void apply_effects() {
-    EngineEffects& effects = core.get_effects();
-    failures.insert(failures.end(), effects.failures.begin(), effects.failures.end());
-    for (SentMessage& sent : effects.messages) undelivered_messages.push_back(std::move(sent.message));
-    for (const auto& [activation, finished] : effects.finished_steps) {
-      if (activation->id.step < kLastStep) {
-        core.continue_activation(*activation, {});
-        continue;
+  void apply_ledgers() {
+    const SafePoint safe_point = core.enter_safe_point();
+    for (WorkerState& worker : core.get_workers().get_all()) {
+      WorkerLedger& ledger = *worker.ledger;
+      core.merge_counters(worker);
+      failures.insert(failures.end(), ledger.failures.begin(), ledger.failures.end());
+      for (SentMessage& sent : ledger.messages) {
+        if (!core.deliver_message(sent.message)) undelivered_messages.push_back(std::move(sent.message));
       }
-      std::vector<PatchMessage> messages;
-      const ActivationState state = core.remove_activation(*activation, messages);
-      final_values.push_back(view_as<double>(state.execution.get_state().read_block(0))[0]);
+      for (const ActivationReference reader : ledger.backlog_readers) core.take_backlog_messages(reader);
+      for (const auto& [activation, finished] : ledger.finished_steps) {
+        EXPECT_EQ(activation->id.step, kLastStep);
+        std::vector<PatchMessage> messages;
+        const ActivationState state = core.remove_activation(safe_point, *activation, messages);
+        final_values.push_back(view_as<double>(state.execution.get_state().read_block(0))[0]);
+      }
+      ledger.clear();
     }
-    effects.clear();
   }
 };
 
@@ -182,13 +187,16 @@ TEST_F(EngineCoreTest, LightPatchesBypassTheReadyQueueAfterOneStepAndRunTwoSteps
 }
 
 TEST_F(EngineCoreTest, LargePatchEndsABatchOfShortVisits) {
-  ActivationState state = core.remove_activation(*core.get_table().find_live({{1}, Step{1}}), undelivered_messages);
+  const SafePoint safe_point = core.enter_safe_point();
+  Activation& large = *core.take_gated(safe_point, {}, [](ActivationId id) { return id.patch == PatchId{1}; }).at(0);
+  ActivationState state = core.remove_activation(safe_point, large, undelivered_messages);
   state.execution.get_state().resize_block(1, 1 << 20, Lifetime::kPersistent);
-  core.add_activation(std::move(state));
+  core.add_activation(core.enter_safe_point(), std::move(state));
   add_patch(0, Step{1});
   ASSERT_TRUE(assign_visits(0));
-  EXPECT_EQ(batches[0].get_visits().size(), kPatchCount - 1);
-  EXPECT_EQ(core.get_visits().get_short_visit_count(), 1U);
+  // The first worker has the patches 2, 3, 1 and 0, in the order of their addition.
+  EXPECT_EQ(batches[0].get_visits().size(), kPatchCount / 2 - 1);
+  EXPECT_EQ(core.get_queues().count_visits(), kPatchCount / 2 + 1);
 }
 
 TEST_F(EngineCoreTest, EveryLongTaskPassesThroughTheReadyQueue) {
@@ -243,8 +251,10 @@ TEST_F(EngineCoreTest, EachWorkerVisitsItsOwnRangeOfIdsFirst) {
   open_step = Step{1};
   run_until_idle();
   open_step = Step{2};
-  ASSERT_TRUE(assign_visits(0));
-  finish_visits(0);
+  for (const std::size_t worker_index : {0, 1}) {
+    ASSERT_TRUE(assign_visits(worker_index));
+    finish_visits(worker_index);
+  }
   application.computed_activations.clear();
   while (assign_visits(1)) finish_visits(1);
   ASSERT_EQ(application.computed_activations.size(), kPatchCount);
@@ -257,7 +267,7 @@ TEST_F(EngineCoreTest, StartsNoStepBeyondTheLimitAndRemembersTheFinishedOnes) {
   open_step = Step{6};
   run_until_idle();
   EXPECT_EQ(application.computed_activations.size(), 6 * kPatchCount);
-  EXPECT_EQ(core.list_gated_after(Step{6}).size(), kPatchCount);
+  EXPECT_EQ(core.take_gated(core.enter_safe_point(), Step{6}, [](ActivationId) { return true; }).size(), kPatchCount);
   EXPECT_EQ(core.get_table().list_admitted(Step{4}).size(), kPatchCount);
   EXPECT_FALSE(core.get_table().find_admitted({PatchId{2}, Step{8}}));
 }
@@ -269,7 +279,7 @@ TEST_F(EngineCoreTest, RerunStopsBeforeTheStepInWhichThePatchIsLiveAlready) {
   EXPECT_EQ(core.get_table().find_live({PatchId{1}, Step{1}})->last_step, Step{2});
 }
 
-TEST_F(EngineCoreTest, MessagesToAnAbsentPatchAreEffectsAndOnlyItsOwnAreReportedMissing) {
+TEST_F(EngineCoreTest, MessagesToAnAbsentPatchAreInTheLedgerAndOnlyItsOwnAreReportedMissing) {
   run_until_idle();
   EXPECT_FALSE(undelivered_messages.empty());
   const std::string description = describe_waits(application, core.list_waiting_executions());
@@ -289,7 +299,7 @@ TEST_F(EngineCoreTest, OneMessageEndsTheWaitOfATaskThatDeclaresItTwice) {
 TEST_F(EngineCoreTest, CountsALentTaskUntilItIsQueuedAgain) {
   Activation& activation = add_patch(0, Step{1});
   while (assign_visits(0)) finish_visits(0);
-  core.lend_task(activation, 1);
+  core.lend_task(core.enter_safe_point(), activation, 1);
   run_until_idle();
   EXPECT_EQ(core.get_lent_task_count(), 1U);
   EXPECT_EQ(core.get_table().get_oldest_step(), Step{1});
@@ -305,10 +315,10 @@ TEST_F(EngineCoreTest, WaitsForTheResultOfAReduction) {
   for (Step step{1}; step <= Step{3}; step = step + 1) {
     run_until_idle();
     EXPECT_EQ(application.computed_activations.size(), (step.value - 1) * kPatchCount);
-    EXPECT_EQ(core.take_new_job_count(), 0U);
+    EXPECT_EQ(core.count_queued_jobs(), 0U);
     result = {.key = {step, 0}};
     core.deliver_results();
-    EXPECT_EQ(core.take_new_job_count(), kPatchCount);
+    EXPECT_EQ(core.count_queued_jobs(), kPatchCount);
   }
 }
 

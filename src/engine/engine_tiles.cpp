@@ -5,14 +5,16 @@
 namespace nudge {
 
 void Engine::set_tile_table(TileTable table) {
+  const SafePoint safe_point = core_.enter_safe_point();
   const Step known_step = router_.get_known_step();
-  core_.set_last_move_step(table.maps.rbegin()->first);
+  core_.set_last_move_step(safe_point, table.maps.rbegin()->first);
   router_.set_table(std::move(table));
-  for (Activation* gated : core_.list_gated_after(known_step)) {
-    // The owner may have got the state from another node, and finished the step.
-    if (gated->id.step > window_.get_committed_step() && !router_.is_remote(gated->id)) continue;
-    route_state(remove_activation(*gated));
-  }
+  // The owner may have got the state from another node, and finished the step.
+  const auto must_leave = [this](ActivationId id) {
+    return id.step <= window_.get_committed_step() || router_.is_remote(id);
+  };
+  for (Activation* gated : core_.take_gated(safe_point, known_step, must_leave))
+    route_state(remove_activation(safe_point, *gated));
   router_.flush_all();
   window_.set_gate(router_.get_known_step());
   open_window();
@@ -29,15 +31,18 @@ void Engine::route_state(ActivationState state) {
   if (state.id.step <= window_.get_committed_step()) return;
   if (router_.is_remote(state.id)) return send_to_owner(state);
   if (is_repeated(state)) return;
-  Activation& activation = core_.add_activation(std::move(state));
+  const SafePoint safe_point = core_.enter_safe_point();
+  Activation& activation = core_.add_activation(safe_point, std::move(state));
   activation.chunk_generation = context_.storage.get_chunk_generation();
   router_.reserve_step(activation.id.step);
+  // Early messages may be in the backlog.
+  core_.set_backlog(router_.has_backlog());
   router_.deliver_early_messages(activation.id.patch, activation.id.step, kMaxStep);
 }
 
-ActivationState Engine::remove_activation(Activation& activation) {
+ActivationState Engine::remove_activation(const SafePoint& safe_point, Activation& activation) {
   std::vector<PatchMessage> messages;
-  ActivationState state = core_.remove_activation(activation, messages);
+  ActivationState state = core_.remove_activation(safe_point, activation, messages);
   for (PatchMessage& message : messages) router_.receive_message(std::move(message));
   return state;
 }
@@ -69,6 +74,7 @@ void Engine::receive_state(const RoutedState& routed) {
   state.load.unamortized_seconds = 0;
   const double migration_seconds = estimate_move_seconds(CostFunction(context_.platform.network.get_link_estimate(), 1),
                                                          state.load, state.execution.get_state().get_size_bytes());
+  const SafePoint safe_point = core_.enter_safe_point();
   admit_activation(std::move(state));
   if (Activation* activation = core_.get_table().find_live(id)) {
     activation->load.unamortized_seconds = static_cast<float>(migration_seconds);
@@ -92,14 +98,9 @@ void Engine::sample_successors(const Activation& activation, const StepEnd& end,
   if (!end.spawned.empty()) sampler_.record_spawn(activation.id.step);
   if (activation.id.step != sampler_.get_step()) return;
   std::vector<PatchSample> samples;
-  const auto add_sample = [&](const PatchState& patch, bool is_spawned) {
-    samples.push_back({patch.get_id(), patch.get_token(), activation.load, patch.get_size_bytes(),
-                       activation.measurements.work.halo_bytes, activation.measurements.sent_message_count,
-                       activation.neighbors, is_spawned});
-  };
-  for (const PatchState& child : end.spawned) add_sample(child, true);
-  if (end.continues) add_sample(activation.execution.get_state(), false);
-  sampler_.add_activation(finished_load, std::move(samples));
+  for (const PatchState& child : end.spawned) samples.push_back(activation.create_sample(child, true));
+  if (end.continues) samples.push_back(activation.create_sample(activation.execution.get_state()));
+  sampler_.add_activation(finished_load, samples);
 }
 
 }  // namespace nudge

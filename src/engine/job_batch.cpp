@@ -44,7 +44,7 @@ bool JobBatch::advance(Duration cpu_time) {
     item_index_.store(next_index, std::memory_order_relaxed);
     return true;
   }
-  // These loads would otherwise wait for memory under the node lock.
+  // These loads would otherwise wait for memory one by one.
   for (const Item& item : get_finished_items()) item.work.activation->prefetch_scheduling_state();
   return false;
 }

@@ -1,4 +1,4 @@
-// The tasks that a worker takes from the ready queue in one acquisition of the node lock, and what they produced.
+// The tasks that a worker takes from the ready queue at once, and what they produced.
 #pragma once
 
 #include <atomic>

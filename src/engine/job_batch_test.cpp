@@ -20,9 +20,10 @@ class JobBatchTest : public testing::Test {
   void push_task(std::uint32_t index, float estimated_seconds, bool unblocks_remote_send = false) {
     Activation& activation = activations_.at(index);
     activation.id = {{index}, {1}};
-    activation.tasks = {{.is_compute = true, .unblocks_remote_send = unblocks_remote_send}};
-    queue_.push_compute_task(activation, 0, index, estimated_seconds);
+    activation.tasks.resize(1);
+    queue_.push_compute_task(activation, 0, {unblocks_remote_send ? 0 : kInteriorPriority, index}, estimated_seconds);
   }
+  bool remove_task(std::uint32_t index) { return queue_.remove_compute_task(activations_.at(index), 0); }
 
   std::vector<std::uint64_t> pop_patch_ids(std::size_t max_count) {
     std::vector<ReadyWork> batch;
@@ -55,11 +56,21 @@ TEST_F(JobBatchTest, InteriorTasksDoNotDelayTheCompletionOfUrgentOnes) {
   EXPECT_THAT(pop_patch_ids(8), ElementsAre(0, 1));
 }
 
-TEST_F(JobBatchTest, SkipsReplacedEntriesAndActivationsThatHaveLeft) {
+TEST_F(JobBatchTest, SkipsReplacedAndRemovedEntries) {
   for (const std::uint32_t index : {0, 1, 2, 2}) push_task(index, 0.01F);
-  ++get_activation(0).serial;
-  ++get_activation(1).serial;
+  EXPECT_TRUE(remove_task(1));
+  EXPECT_TRUE(remove_task(0));
   EXPECT_THAT(pop_patch_ids(2), ElementsAre(2));
+  EXPECT_THAT(pop_patch_ids(2), IsEmpty());
+}
+
+TEST_F(JobBatchTest, PoppedTaskThatHasNotStartedIsNotQueuedAgain) {
+  push_task(0, 0.01F);
+  EXPECT_THAT(pop_patch_ids(1), ElementsAre(0));
+  push_task(1, 0.01F);
+  push_task(0, 0.02F);
+  EXPECT_FALSE(remove_task(0));
+  EXPECT_THAT(pop_patch_ids(2), ElementsAre(1));
   EXPECT_THAT(pop_patch_ids(2), IsEmpty());
 }
 

@@ -4,70 +4,52 @@
 
 namespace nudge {
 
-void ReadyQueue::push_compute_task(Activation& activation, TaskIndex task, std::uint32_t order,
-                                   float estimated_seconds) {
-  push_count_ = std::max(push_count_ + 1, 1U);
-  remove_compute_task(activation, task);
-  activation.tasks[task].queue_entry = push_count_;
-  activation.tasks[task].estimated_seconds = estimated_seconds;
-  ready_seconds_ += estimated_seconds;
-  ++ready_task_count_;
-  if (!has_priorities_) order = 0;
-  compute_tasks_.push_back({get_priority(activation, task),
-                            std::uint64_t{order} << 32U | push_count_,
-                            {&activation, activation.serial, task, estimated_seconds}});
-  std::push_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
-}
-
-bool ReadyQueue::has_task_before(Step step) const {
-  return !compute_tasks_.empty() && compute_tasks_.front().major_key < (kInteriorPriority | make_stage_key(step, 0));
-}
-
-void ReadyQueue::remove_compute_task(Activation& activation, TaskIndex task) {
-  if (std::exchange(activation.tasks[task].queue_entry, 0) == 0) return;
-  ready_seconds_ = --ready_task_count_ == 0 ? 0 : ready_seconds_ - activation.tasks[task].estimated_seconds;
-}
-
-TaskPriority ReadyQueue::get_priority(const Activation& activation, TaskIndex task) const {
-  const bool is_urgent = has_priorities_ && activation.tasks[task].unblocks_remote_send;
-  return (is_urgent ? 0 : kInteriorPriority) | get_stage_key(activation);
-}
-
-std::optional<TaskPriority> ReadyQueue::find_next_priority() {
-  for (; !compute_tasks_.empty(); compute_tasks_.pop_back()) {
-    if (compute_tasks_.front().is_valid()) return compute_tasks_.front().major_key;
-    std::pop_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
+void ReadyQueue::push_compute_task(Activation& activation, TaskIndex task, TaskRank rank, float estimated_seconds) {
+  Activation::TaskState& state = activation.tasks[task];
+  if (state.queue_entry != 0 && !remove_compute_task(activation, task)) return;
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
+    slots_.emplace_back();
   }
-  ready_task_count_ = 0;
-  ready_seconds_ = 0;
-  return std::nullopt;
+  push_count_ = std::max(push_count_ + 1, 1U);
+  state.queue_entry = push_count_;
+  state.queue_slot = free_slots_.back();
+  state.estimated_seconds = estimated_seconds;
+  free_slots_.pop_back();
+  slots_[state.queue_slot] = {{&activation, task, estimated_seconds}, push_count_};
+  ready_seconds_ += estimated_seconds;
+  heap_.push_back({rank.priority, std::uint64_t{rank.order} << 32U | push_count_, state.queue_slot});
+  std::push_heap(heap_.begin(), heap_.end(), RunsLater{});
 }
 
-bool ReadyQueue::ComputeTask::is_valid() const {
-  const auto& tasks = work.activation->tasks;
-  return work.serial == work.activation->serial && work.task < tasks.size() &&
-         tasks[work.task].queue_entry == static_cast<std::uint32_t>(minor_key);
+bool ReadyQueue::remove_compute_task(Activation& activation, TaskIndex task) {
+  Activation::TaskState& state = activation.tasks[task];
+  if (state.queue_entry == 0 || slots_[state.queue_slot].entry != state.queue_entry) return false;
+  state.queue_entry = 0;
+  free_slot(state.queue_slot);
+  return true;
+}
+
+void ReadyQueue::free_slot(std::uint32_t slot) {
+  slots_[slot].entry = 0;
+  free_slots_.push_back(slot);
+  ready_seconds_ = get_task_count() == 0 ? 0 : ready_seconds_ - slots_[slot].work.estimated_seconds;
+  while (!heap_.empty() && slots_[heap_.front().slot].entry != static_cast<std::uint32_t>(heap_.front().minor_key)) {
+    std::pop_heap(heap_.begin(), heap_.end(), RunsLater{});
+    heap_.pop_back();
+  }
 }
 
 void ReadyQueue::pop_compute_tasks(std::size_t max_count, float max_seconds, std::vector<ReadyWork>& batch) {
-  while (batch.empty() && !compute_tasks_.empty()) {
-    // The activations are read only in a second pass, so that their cache misses overlap.
-    candidates_.clear();
-    float seconds = compute_tasks_.front().work.estimated_seconds;
-    do {
-      std::pop_heap(compute_tasks_.begin(), compute_tasks_.end(), RunsLater{});
-      candidates_.emplace_back(compute_tasks_.back()).work.activation->prefetch_scheduling_state();
-      compute_tasks_.pop_back();
-      if (compute_tasks_.empty() || compute_tasks_.front().major_key != candidates_.front().major_key) break;
-      seconds += compute_tasks_.front().work.estimated_seconds;
-    } while (candidates_.size() < max_count && seconds <= max_seconds);
-
-    for (const ComputeTask& candidate : candidates_) {
-      if (!candidate.is_valid()) continue;
-      remove_compute_task(*candidate.work.activation, candidate.work.task);
-      batch.push_back(candidate.work);
-    }
-  }
+  if (heap_.empty()) return;
+  const TaskPriority priority = heap_.front().priority;
+  float seconds = get_next_seconds();
+  do {
+    batch.emplace_back(slots_[heap_.front().slot].work).activation->prefetch_scheduling_state();
+    free_slot(heap_.front().slot);
+    if (heap_.empty() || heap_.front().priority != priority) return;
+    seconds += get_next_seconds();
+  } while (batch.size() < max_count && seconds <= max_seconds);
 }
 
 }  // namespace nudge

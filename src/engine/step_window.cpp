@@ -57,6 +57,7 @@ void StepWindow::add_step_work(Step step, const StepWork& work) {
   commit.unreported_work += {work.applied, work.token_sum};
   commit.unreported_work.summaries[step].merge_summary(work.summary);
   commit.is_reported = false;
+  if (work.output.reduction_keys) add_step_output(step, work.output);
 }
 
 void StepWindow::add_remote_bytes(Step step, std::uint64_t size_bytes) {
@@ -64,16 +65,13 @@ void StepWindow::add_remote_bytes(Step step, std::uint64_t size_bytes) {
   pending_commits_[get_commit_step(step)].unreported_work.applied.remote_halo_bytes += size_bytes;
 }
 
-void StepWindow::add_successors(const Activation& activation, const StepEnd& step_end) {
-  const Step step = activation.id.step;
+void StepWindow::add_step_output(Step step, const StepOutput& output) {
   if (step <= committed_step_ || !is_stored(step)) return;
   PendingCommit& commit = pending_commits_[step];
-  if (!commit.reduction_keys) commit.reduction_keys = activation.uncommitted_reductions;
-  Token output_token = step_end.continues ? activation.execution.get_state().get_token() : Token{};
-  for (const PatchState& child : step_end.spawned) output_token += child.get_token();
+  if (!commit.reduction_keys) commit.reduction_keys = output.reduction_keys;
   // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
   const std::uint64_t step_count = step.value - get_previous_commit_step(step).value;
-  for (std::uint64_t count = 0; count < step_count; ++count) commit.unreported_work.token_balance -= output_token;
+  for (std::uint64_t count = 0; count < step_count; ++count) commit.unreported_work.token_balance -= output.token_sum;
 }
 
 void StepWindow::report_steps_before(Step oldest_live_step) {

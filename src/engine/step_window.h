@@ -42,7 +42,7 @@ class StepWindow {
   void add_step_work(Step step, const StepWork& work);
   void add_remote_bytes(Step step, std::uint64_t size_bytes);
   /// For every activation that finishes a stored step. Ignores others.
-  void add_successors(const Activation& activation, const StepEnd& step_end);
+  void add_step_output(Step step, const StepOutput& output);
   /// Tells storage of the steps of which no activation is live.
   void report_steps_before(Step oldest_live_step);
 

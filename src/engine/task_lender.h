@@ -2,27 +2,34 @@
 #pragma once
 
 #include "collective/load_exchange.h"
-#include "engine/activation.h"
+#include "engine/worker_state.h"
 #include "platform/executor.h"
 
 namespace nudge {
 
-/// All calls are made under the node lock.
+/// All calls but get_demand are made under the node lock. A single worker calls acquire_job before each job that
+/// computes. Several workers do so before long tasks, before they sleep, at intervals, and as get_demand says.
 class TaskLender {
  public:
-  /// Returns true if the activation, which is about to start its step, must use the ready queue so that it can be
-  /// audited.
-  [[nodiscard]] virtual bool select_for_audit(const Activation& activation) = 0;
-  /// The compute task has entered the ready queue for the first time.
-  virtual void on_task_ready(const Activation& activation, TaskIndex task) = 0;
-  /// The compute task starts next, and no other task of the activation is running.
+  enum class Demand : std::uint8_t {
+    kNone,
+    kEveryTask,  ///< Before any task of the ready queue.
+    kEveryJob,   ///< Before compute visits too.
+  };
+
+  [[nodiscard]] virtual Demand get_demand() const = 0;
+  /// NodeCounters::computed_step has grown.
+  virtual void on_computed_step() = 0;
+  /// For each ledger.
+  virtual void on_tasks(const QueuedTaskTotals& totals) = 0;
+  /// With Demand::kEveryTask, under the activation's lock: the task starts next, and nothing else of it is running.
   virtual void on_task_start(Activation& activation, TaskIndex task) = 0;
-  /// The worker starts compute tasks of `estimated_seconds`, or has found no work if that is zero.
-  virtual void on_dispatch(std::size_t worker_index, double estimated_seconds) = 0;
-  /// The worker has finished the compute tasks of on_dispatch, or the job of acquire_job.
-  virtual void on_compute_end(std::size_t worker_index, Duration cpu_time) = 0;
+  /// A worker starts compute tasks, or has found no work.
+  virtual void on_dispatch() = 0;
   /// Returns a task on a private copy of its patch if one precedes the ready queue's compute tasks, or else null.
-  [[nodiscard]] virtual Job* acquire_job(std::size_t worker_index) = 0;
+  [[nodiscard]] virtual Job* acquire_job(WorkerState& worker) = 0;
+  /// For the job of acquire_job.
+  virtual void complete_job(std::size_t worker_index) = 0;
 
   /// For the reductions, which carry loads and plans.
   [[nodiscard]] virtual LoadExchange& get_load_exchange() = 0;

@@ -13,12 +13,12 @@ void NodeTrace::shift_times(Duration offset) {
 }
 
 void TraceRecorder::start_recording(StepRange steps) {
-  steps_ = steps;
+  set_steps(steps);
   trace_ = {};
 }
 
 NodeTrace TraceRecorder::take_trace() {
-  steps_ = {};
+  set_steps({});
   return std::exchange(trace_, {});
 }
 
@@ -35,7 +35,7 @@ void TraceRecorder::add_migration(const TracedMigration& migration) {
 }
 
 void TraceRecorder::on_commit(Step step) {
-  if (step >= steps_.last) steps_ = {};
+  if (step >= steps_.last) set_steps({});
 }
 
 bool TraceRecorder::admit_event(Step step) {

@@ -1,6 +1,7 @@
 // Records one node's jobs and migrations in chosen steps, on request.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -62,18 +63,23 @@ class TraceRecorder {
   /// Ends the recording and frees its memory.
   [[nodiscard]] NodeTrace take_trace();
 
-  /// The one test that a job costs while nothing is recorded.
-  [[nodiscard]] bool is_recording() const { return steps_.last != Step{}; }
+  /// The one test that a job costs while nothing is recorded. Thread-safe.
+  [[nodiscard]] bool is_recording() const { return is_recording_.load(std::memory_order_relaxed); }
   /// These two ignore events outside the range.
   void add_job(const TracedJob& job);
   void add_migration(const TracedMigration& migration);
   void on_commit(Step step);
 
  private:
+  void set_steps(StepRange steps) {
+    steps_ = steps;
+    is_recording_ = steps.last != Step{};
+  }
   [[nodiscard]] bool admit_event(Step step);
 
   const Application& application_;
   StepRange steps_;
+  std::atomic<bool> is_recording_ = false;
   NodeTrace trace_;
 };
 

@@ -8,12 +8,27 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kRetainedReductionCount = 16;
+constexpr std::size_t kMaxCopiedResultBytes = 1024;
 /// See InputBackup. More would take as long as many of these tasks do.
 constexpr std::uint64_t kMaxLightBackupBytes = 4 << 10;
 /// A patch that needs no input could otherwise produce the messages of a whole step before any leaves the batch.
 constexpr std::uint64_t kMaxBatchOutputBytes = 4 << 20;
 
 }  // namespace
+
+void StepOutput::add_successors(const Activation& activation, const StepEnd& step_end) {
+  if (!reduction_keys) reduction_keys = activation.uncommitted_reductions;
+  if (step_end.continues) token_sum += activation.execution.get_state().get_token();
+  for (const PatchState& child : step_end.spawned) token_sum += child.get_token();
+}
+
+void VisitBatch::add_reduction(const ResolvedReduction& reduction) {
+  Buffer& values = reductions_.insert(reductions_.begin(), reduction)->values;
+  // Every patch takes a reference, and the workers would contend for the count of a shared buffer.
+  if (values.size() <= kMaxCopiedResultBytes) values = Buffer::copy_from(values.get_bytes());
+  // A result that was spilled is a slice of its file.
+  align_buffer(values, alignof(double));
+}
 
 void VisitBatch::begin_batch(bool may_compute) {
   if (reductions_.size() > kRetainedReductionCount) reductions_.resize(kRetainedReductionCount);

@@ -17,8 +17,8 @@ namespace nudge {
 
 struct SentMessage {
   PatchMessage message;
-  Activation* sender = nullptr;
-  bool is_deferrable = false;  ///< See Router::send_message.
+  Activation* sender = nullptr;  ///< Null unless its visit sent the message.
+  bool is_deferrable = false;    ///< See Router::send_message.
 };
 
 /// False for the result of another step that is not persistent.
@@ -26,11 +26,21 @@ struct SentMessage {
   return result != nullptr && (result->lifetime == Lifetime::kPersistent || result->key.step == step);
 }
 
+/// What some activations pass on from a stored step.
+struct StepOutput {
+  void add_successors(const Activation& activation, const StepEnd& step_end);
+
+  Token token_sum;
+  /// The persistent reductions of the steps that commit together, unless no activation was added.
+  std::optional<std::vector<ReductionKey>> reduction_keys;
+};
+
 /// What some activations have done in one step that they have finished.
 struct StepWork {
   AppliedWork applied;
   Token token_sum;  ///< At the start of the step.
   StepSummary summary;
+  StepOutput output;
 };
 
 /// A worker's turn with one activation: it passes in the new inputs, and runs stage changes and tasks back to back
@@ -56,7 +66,7 @@ struct Visit {
   std::optional<std::string> error;
 };
 
-/// The visits that a worker takes in one acquisition of the node lock.
+/// The visits that a worker takes at once.
 class VisitBatch final : public Job {
  public:
   static constexpr std::size_t kMaxVisitCount = 32;
@@ -82,10 +92,7 @@ class VisitBatch final : public Job {
   /// The caller sets the other inputs.
   [[nodiscard]] Visit& add_visit(Activation& activation);
   /// The batch keeps the recent results, for the stages that its visits begin.
-  void add_reduction(const ResolvedReduction& reduction) {
-    // A result that was spilled is a slice of its file.
-    align_buffer(reductions_.insert(reductions_.begin(), reduction)->values, alignof(double));
-  }
+  void add_reduction(const ResolvedReduction& reduction);
   [[nodiscard]] const ResolvedReduction* find_reduction(ReductionKey key) const;
 
   [[nodiscard]] bool may_compute() const { return may_compute_; }

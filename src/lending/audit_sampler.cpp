@@ -27,17 +27,18 @@ bool AuditSampler::is_sample_due() const {
          budget_seconds_ >= std::max(required_seconds_, kMessageEndsPerAudit * costs_.get_message_seconds());
 }
 
-bool AuditSampler::select_activation(const Activation& activation, const ActivationTable& table) {
-  if (audit_fraction_ > 0) return true;
-  if (!is_sample_due() || selected_id_.step >= activation.id.step || draw_index(table.get_live().size()) != 0)
-    return false;
-  selected_id_ = activation.id;
+void AuditSampler::select_activation(const ActivationTable& table) {
+  if (table.get_live().empty() || awaits_task() || !is_sample_due()) return;
+  Activation& activation = *table.get_live()[draw_index(table.get_live().size())];
+  const std::lock_guard guard(activation.lock);
+  activation.needs_ready_queue = true;
+  selected_id_ = {activation.id.patch, activation.id.step + (activation.phase == Activation::Phase::kGated ? 0 : 1)};
   selected_stage_count_ = static_cast<std::uint32_t>(draw_index(std::max(activation.cost.previous_stage_count, 1U)));
-  return true;
 }
 
 Activation* AuditSampler::draw_activation(const ActivationTable& table) {
   if (Activation* selected = table.find_live(selected_id_)) {
+    const std::lock_guard guard(selected->lock);
     return selected->cost.stage_count > selected_stage_count_ ? selected : nullptr;
   }
   return table.get_live().empty() ? nullptr : table.get_live()[draw_index(table.get_live().size())];
@@ -53,9 +54,11 @@ std::optional<double> AuditSampler::estimate_task_seconds(const Activation& acti
 
 void AuditSampler::sample_task(const ActivationTable& table) {
   Activation* drawn = is_sample_due() ? draw_activation(table) : nullptr;
-  if (drawn == nullptr || drawn->tasks.empty()) return;
+  if (drawn == nullptr) return;
   Activation& activation = *drawn;
-  if (activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0) return;
+  const std::lock_guard guard(activation.lock);
+  if (activation.tasks.empty() || activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0)
+    return;
   const auto task = static_cast<TaskIndex>(draw_index(activation.tasks.size()));
   if (activation.tasks[task].queue_entry == 0) return;
   const std::optional<double> task_seconds = estimate_task_seconds(activation, task);

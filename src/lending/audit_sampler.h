@@ -26,8 +26,13 @@ class AuditSampler {
   void add_task_time(Duration cpu_time);
   /// Audits a random queued task if the budget covers it.
   void sample_task(const ActivationTable& table);
-  // See TaskLender.
-  [[nodiscard]] bool select_activation(const Activation& activation, const ActivationTable& table);
+  /// If a sample is due, makes a random activation use the ready queue in its next step.
+  void select_activation(const ActivationTable& table);
+  /// True if an audit may be due at the start of any task of the ready queue.
+  [[nodiscard]] bool awaits_task() const {
+    return audit_fraction_ > 0 || selected_id_.step > context_.counters.computed_step;
+  }
+  /// See TaskLender.
   void on_task_start(Activation& activation, TaskIndex task);
 
  private:

@@ -22,11 +22,10 @@ bool has_blocked_compute_task(const Activation& activation) {
 
 }  // namespace
 
-void LoadMeter::finish_work(std::size_t worker_index, TimePoint now, Duration cpu_time) {
-  const TimePoint start_time = std::exchange(workers_[worker_index], {}).start_time;
-  elapsed_seconds_ += to_seconds(now - start_time);
+void LoadMeter::add_tasks(Duration cpu_time, Duration elapsed_time) {
+  elapsed_seconds_ += to_seconds(elapsed_time);
   cpu_seconds_ += to_seconds(cpu_time);
-  const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(workers_.size());
+  const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(worker_count_);
   if (cpu_seconds_ > window_seconds) elapsed_seconds_ *= window_seconds / std::exchange(cpu_seconds_, window_seconds);
 }
 
@@ -37,33 +36,38 @@ double LoadMeter::get_slowdown() const {
 }
 
 std::size_t LoadMeter::count_idle_workers() const {
-  return std::ranges::count(workers_, 0.0, &RunningWork::estimated_seconds);
+  return worker_count_ - std::ranges::count_if(core_.get_workers().get_all(), [](const WorkerState& worker) {
+           return worker.running_seconds.load(std::memory_order_relaxed) > 0;
+         });
 }
 
 double LoadMeter::estimate_running_seconds(TimePoint now) const {
   double seconds = 0;
-  for (const RunningWork& work : workers_) {
-    if (work.estimated_seconds == 0) continue;
-    const double remaining_seconds = work.estimated_seconds - to_seconds(now - work.start_time) / get_slowdown();
+  for (const WorkerState& worker : core_.get_workers().get_all()) {
+    const double estimated_seconds = worker.running_seconds.load(std::memory_order_relaxed);
+    if (estimated_seconds == 0) continue;
+    const Duration elapsed_time = now - worker.task_start_time.load(std::memory_order_relaxed);
+    const double remaining_seconds = estimated_seconds - to_seconds(elapsed_time) / get_slowdown();
     seconds += std::max(remaining_seconds, -kContinuedOverrunShare * remaining_seconds);
   }
   return seconds;
 }
 
 PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
-  const CostModel& model = engine_.get_core().get_cost_model();
+  const SafePoint safe_point = core_.enter_safe_point();
   double task_seconds = 0;
   double lendable_seconds = 0;
   // Sums over the lendable tasks, weighted by their seconds.
   double gain_sum = 0;
   double stage_count_sum = 0;
-  for (const Activation* live : engine_.get_core().get_table().get_live()) {
+  for (const Activation* live : core_.get_table().get_live()) {
     const Activation& activation = *live;
     if (activation.runs_inline) {
       task_seconds += activation.load.task_seconds;
       continue;
     }
     const PatchCost& cost = activation.cost;
+    const CostModel& model = core_.get_workers().get_worker(activation.worker_index).cost_model;
     for (const TaskHistory& task : cost.history) {
       const double seconds = model.estimate_task_seconds(task);
       const double step_seconds = seconds * task.estimate_run_count();
@@ -86,8 +90,9 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
 }
 
 StageKey LoadMeter::find_blocked_stage() const {
+  const SafePoint safe_point = core_.enter_safe_point();
   StageKey stage = kMaxStageKey;
-  for (const Activation* live : engine_.get_core().get_table().get_live()) {
+  for (const Activation* live : core_.get_table().get_live()) {
     const Activation& activation = *live;
     const bool is_gated = activation.phase == Activation::Phase::kGated;
     stage = std::min(stage, make_stage_key(activation.id.step + (is_gated ? 0 : 1), 0));

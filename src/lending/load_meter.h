@@ -1,21 +1,16 @@
 // Measures how fast this node computes, and predicts its load.
 #pragma once
 
-#include <vector>
-
-#include "engine/engine.h"
+#include "engine/engine_core.h"
 #include "lending/loan_costs.h"
 
 namespace nudge {
 
 class LoadMeter {
  public:
-  LoadMeter(Engine& engine, std::size_t worker_count) : engine_(engine), workers_(worker_count) {}
+  LoadMeter(EngineCore& core, std::size_t worker_count) : core_(core), worker_count_(worker_count) {}
 
-  void start_work(std::size_t worker_index, TimePoint now, double estimated_seconds) {
-    workers_[worker_index] = {now, estimated_seconds};
-  }
-  void finish_work(std::size_t worker_index, TimePoint now, Duration cpu_time);
+  void add_tasks(Duration cpu_time, Duration elapsed_time);
 
   /// Those that run no task of the ready queue or of a loan.
   [[nodiscard]] std::size_t count_idle_workers() const;
@@ -28,13 +23,8 @@ class LoadMeter {
   [[nodiscard]] double get_slowdown() const;
 
  private:
-  struct RunningWork {
-    TimePoint start_time;
-    double estimated_seconds = 0;
-  };
-
-  Engine& engine_;
-  std::vector<RunningWork> workers_;
+  EngineCore& core_;
+  std::size_t worker_count_;
   /// Decaying sums over recent compute tasks.
   double elapsed_seconds_ = 0;
   double cpu_seconds_ = 0;

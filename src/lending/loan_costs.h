@@ -31,6 +31,11 @@ class LoanCosts {
     return slowdown_ * task_seconds > kMinGainFactor * estimate_transfer_seconds(size_bytes);
   }
 
+  /// The same condition for the workers.
+  [[nodiscard]] LoanThreshold get_threshold() const {
+    return {kMinGainFactor * kHandlingSeconds / slowdown_, kMinGainFactor * byte_seconds_ / slowdown_};
+  }
+
   /// Below this, a loan loses over a tenth of its work at each end.
   [[nodiscard]] double get_cheap_seconds_per_byte() const { return 10 * byte_seconds_; }
 

@@ -31,7 +31,7 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
       core_(engine.get_core()),
       mode_(mode),
       worker_count_(static_cast<double>(context.platform.executor.get_worker_count())),
-      meter_(engine, context.platform.executor.get_worker_count()),
+      meter_(core_, context.platform.executor.get_worker_count()),
       loans_(context, engine, costs_),
       borrower_(context, engine, costs_,
                 [this](TaskResult& result) {
@@ -45,6 +45,8 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
       request_timer_(context.platform.clock, [this] { request_tasks(context_.platform.clock.get_time()); }),
       backup_timer_(context.platform.clock, [this] { context_.platform.executor.wake_worker(); }) {
   engine.set_lender(*this);
+  if (audit_fraction > 0) core_.disable_inline_tasks();
+  publish_demand();
   context.messenger.subscribe<StealRequest>(std::bind_front(&LoanScheduler::receive_request, this));
   context.messenger.subscribe<LoanMessage>(std::bind_front(&LoanScheduler::receive_loan, this));
   context.messenger.subscribe<ReturnMessage>([this](NodeId thief, ReturnMessage message) {
@@ -77,13 +79,23 @@ void LoanScheduler::on_view(const ViewPointer& view) {
   if (mode_ == LendingMode::kOff && !ids.empty()) ids.resize(1);
   if (mode_ != LendingMode::kOff) context_.messenger.set_persistent_peers(Protocol::kStealing, ids);
   audits_.set_partners(std::move(ids));
+  publish_demand();
 }
 
 void LoanScheduler::update_costs() {
   // Whatever slows this node more than the others, its own loans included, slows its transfers too.
   costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count(),
             std::min(meter_.get_slowdown(), median_slowdown_)};
-  core_.get_cost_model().set_cheap_seconds_per_byte(static_cast<float>(costs_.get_cheap_seconds_per_byte()));
+  core_.set_loan_costs(costs_.get_threshold(), static_cast<float>(costs_.get_cheap_seconds_per_byte()));
+}
+
+void LoanScheduler::publish_demand() {
+  Demand demand = mode_ == LendingMode::kAlways || audits_.awaits_task() ? Demand::kEveryTask : Demand::kNone;
+  // A sampled audit waits for an idle worker, or for a later step.
+  const std::optional<TaskPriority> priority = borrower_.find_next_priority();
+  if (priority && (*priority & kMaxStageKey) < make_stage_key(context_.counters.computed_step + 2, 0))
+    demand = Demand::kEveryJob;
+  if (demand != get_demand()) demand_.store(demand, std::memory_order_relaxed);
 }
 
 void LoanScheduler::begin_step(Step step) {
@@ -94,19 +106,24 @@ void LoanScheduler::begin_step(Step step) {
   planner_.on_step(step);
 }
 
-void LoanScheduler::on_task_ready(const Activation& activation, TaskIndex task) {
-  begin_step(activation.id.step);
-  blocked_stage_.reset();
-  const double seconds = activation.tasks[task].estimated_seconds;
-  if (!costs_.is_profitable(seconds, get_task_bytes(activation, task))) return;
-  released_seconds_ += seconds;
-  has_seen_lendable_work_ = true;
+void LoanScheduler::on_computed_step() {
+  audits_.select_activation(core_.get_table());
+  publish_demand();
 }
 
-void LoanScheduler::on_dispatch(std::size_t worker_index, double estimated_seconds) {
-  const TimePoint now = context_.platform.clock.get_time();
-  meter_.start_work(worker_index, now, estimated_seconds);
-  if (mode_ == LendingMode::kCostBased) request_tasks(now);
+void LoanScheduler::on_tasks(const QueuedTaskTotals& totals) {
+  meter_.add_tasks(totals.cpu_time, totals.elapsed_time);
+  audits_.add_task_time(totals.cpu_time);
+  if (totals.newest_ready_step == Step{}) return;
+  begin_step(totals.newest_ready_step);
+  blocked_stage_.reset();
+  released_seconds_ += totals.lendable_seconds;
+  has_seen_lendable_work_ |= totals.lendable_seconds > 0;
+}
+
+void LoanScheduler::on_dispatch() {
+  publish_demand();
+  if (mode_ == LendingMode::kCostBased) request_tasks(context_.platform.clock.get_time());
 }
 
 void LoanScheduler::offer_ready_tasks() {
@@ -117,22 +134,21 @@ void LoanScheduler::offer_ready_tasks() {
   serve_standing_requests(context_.platform.clock.get_time());
 }
 
-void LoanScheduler::on_compute_end(std::size_t worker_index, Duration cpu_time) {
-  meter_.finish_work(worker_index, context_.platform.clock.get_time(), cpu_time);
-  audits_.add_task_time(cpu_time);
+void LoanScheduler::complete_job(std::size_t worker_index) {
   borrower_.complete_job(worker_index);
+  publish_demand();
 }
 
-Job* LoanScheduler::acquire_job(std::size_t worker_index) {
+Job* LoanScheduler::acquire_job(WorkerState& worker) {
   // Once the worker has started a task, the others of its patch cannot be lent.
   if (estimate_queued_seconds() > 0) offer_ready_tasks();
   const std::optional<TaskPriority> own_priority = find_own_priority();
   const std::optional<TaskPriority> borrowed_priority = borrower_.find_next_priority();
   const bool has_loan = borrower_.get_queued_seconds() > 0;
   // A cost that jumps must be known while there is time to lend other work.
+  const auto next_task = borrowed_priority ? core_.get_queues().find_next_task() : std::nullopt;
   const bool is_probe_next =
-      borrowed_priority && core_.get_queue().find_next_priority() &&
-      core_.get_queue().get_next_order() < CostModel::get_probe_order(borrower_.get_next_patch_seconds());
+      next_task && next_task->rank.order < CostModel::get_probe_order(borrower_.get_next_patch_seconds());
   bool is_copy_next = borrowed_priority && (!own_priority || borrowed_priority < own_priority ||
                                             (borrowed_priority == own_priority && !is_probe_next));
   if (auto backup = loans_.take_backup_task(is_copy_next && has_loan ? borrowed_priority : own_priority)) {
@@ -143,17 +159,24 @@ Job* LoanScheduler::acquire_job(std::size_t worker_index) {
     if (const std::optional<TimePoint> time = own_priority ? std::nullopt : loans_.find_backup_time()) {
       backup_timer_.start(*time - context_.platform.clock.get_time());
     }
+    publish_demand();
     return nullptr;
   }
-  const auto [job, estimated_seconds] = borrower_.start_job(worker_index);
+  const auto [job, estimated_seconds] = borrower_.start_job(worker.index);
   if (worker_count_ > 1) context_.platform.executor.wake_worker();
-  on_dispatch(worker_index, estimated_seconds);
+  worker.start_tasks(context_.platform.clock.get_time(), estimated_seconds);
+  on_dispatch();
   return job;
 }
 
-std::optional<TaskPriority> LoanScheduler::find_own_priority() {
-  const std::optional<TaskPriority> priority = core_.get_queue().find_next_priority();
-  if (priority || core_.get_visits().get_size() == 0) return priority;
+std::optional<TaskPriority> LoanScheduler::find_next_priority() const {
+  const std::optional<WorkerQueues::NextTask> next = core_.get_queues().find_next_task();
+  return next ? std::optional(next->rank.priority) : std::nullopt;
+}
+
+std::optional<TaskPriority> LoanScheduler::find_own_priority() const {
+  const std::optional<TaskPriority> priority = find_next_priority();
+  if (priority || core_.get_queues().count_visits() == 0) return priority;
   return kInteriorPriority | (make_stage_key(context_.counters.computed_step + 2, 0) - 1);
 }
 
@@ -199,6 +222,7 @@ void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
   if (!view_ || !view_->find_rank(owner)) return;
   const double queued_seconds = estimate_queued_seconds();
   for (LentPatch& patch : message.patches) borrower_.add_tasks(owner, std::move(patch));
+  publish_demand();
   context_.platform.executor.wake_worker();
   const auto partner = std::ranges::find(partners_, owner, &Partner::id);
   // An audit adds no awaited work.
@@ -213,7 +237,7 @@ void LoanScheduler::receive_loan(NodeId owner, LoanMessage message) {
 
 void LoanScheduler::lend_planned_tasks() {
   const double released_seconds = std::exchange(released_seconds_, 0);
-  const double ready_seconds = core_.get_queue().get_ready_seconds();
+  const double ready_seconds = core_.get_queues().sum_ready_seconds();
   for (Partner& partner : partners_) {
     if (partner.planned_share == 0) continue;
     // Work that has run here in the meantime is no longer owed.
@@ -231,7 +255,7 @@ void LoanScheduler::lend_planned_tasks() {
 }
 
 void LoanScheduler::lend_random_tasks() {
-  const double seconds = core_.get_queue().get_ready_seconds();
+  const double seconds = core_.get_queues().sum_ready_seconds();
   Partner& thief = partners_[context_.platform.process.generate_random() % partners_.size()];
   if (lend_tasks(thief, {.seconds = seconds / 2, .first_task_seconds = 2 * seconds, .requires_profit = false}) == 0)
     return;
@@ -243,7 +267,7 @@ void LoanScheduler::lend_random_tasks() {
 
 void LoanScheduler::serve_standing_requests(TimePoint now) {
   while (now >= next_serve_time_) {
-    std::optional<TaskPriority> priority = core_.get_queue().find_next_priority();
+    std::optional<TaskPriority> priority = find_next_priority();
     if (!priority) priority = borrower_.find_next_priority();
     if (!priority) return;
     Partner* thief = nullptr;
@@ -268,7 +292,7 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
   // A single longer task still shortens the longer of the two busy times.
   LoanLimits limits{seconds, gap_seconds / thief.slowdown, loans_.count_free_bytes(thief.id), end_stage};
   // Forwarding costs the results another hop, so it is for a node that has little work of its own.
-  if (borrower_.get_queued_seconds() > core_.get_queue().get_ready_seconds()) {
+  if (borrower_.get_queued_seconds() > core_.get_queues().sum_ready_seconds()) {
     limits.seconds -= borrower_.forward_tasks(thief.id, limits);
   }
   const bool has_forwarded = limits.seconds < seconds;
@@ -291,11 +315,12 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief
   const Duration search_time = kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   charge_simulated_time(search_time);
   context_.counters.steal_cpu_time += search_time;
-  const std::vector<TaskGroup> groups = select_tasks(core_.get_table(), costs_, limits);
+  const SafePoint safe_point = core_.enter_safe_point();
+  const std::vector<TaskGroup> groups = select_tasks(safe_point, core_.get_table(), costs_, limits);
   double seconds = 0;
   for (const TaskGroup& group : groups) seconds += group.seconds;
   if (groups.empty() || (limits.requires_profit && seconds < costs_.get_min_loan_seconds())) return 0;
-  loans_.lend_tasks(thief.id, groups, thief.slowdown / thief.worker_count, thief_busy_seconds);
+  loans_.lend_tasks(safe_point, thief.id, groups, thief.slowdown / thief.worker_count, thief_busy_seconds);
   thief.sent_request = thief.received_request = 0;
   return seconds;
 }
@@ -324,13 +349,12 @@ void LoanScheduler::request_tasks(TimePoint now) {
 }
 
 bool LoanScheduler::may_request() const {
-  return is_active_ && !engine_.is_recovering() && core_.get_visits().get_size() == 0;
+  return is_active_ && !engine_.is_recovering() && core_.get_queues().count_visits() == 0;
 }
 
 bool LoanScheduler::is_busy_time_known() {
   if (!blocked_stage_) blocked_stage_ = meter_.find_blocked_stage();
-  return requests_.is_nearly_idle() ||
-         *blocked_stage_ > (core_.get_queue().find_next_priority().value_or(0) & kMaxStageKey);
+  return requests_.is_nearly_idle() || *blocked_stage_ > (find_next_priority().value_or(0) & kMaxStageKey);
 }
 
 void LoanScheduler::send_request(Partner& victim, double busy_seconds) {
@@ -362,12 +386,12 @@ double LoanScheduler::estimate_busy_seconds(TimePoint now) const {
 
 std::size_t LoanScheduler::count_waiting_tasks() const {
   const std::size_t ready_count =
-      core_.count_queued_jobs() - core_.get_visits().get_short_visit_count() + borrower_.get_queued_task_count();
+      core_.get_queues().count_tasks() + core_.get_queues().count_compute_visits() + borrower_.get_queued_task_count();
   return ready_count - std::min(ready_count, meter_.count_idle_workers());
 }
 
 double LoanScheduler::estimate_queued_seconds() const {
-  return core_.get_queue().get_ready_seconds() + borrower_.get_queued_seconds();
+  return core_.get_queues().sum_ready_seconds() + borrower_.get_queued_seconds();
 }
 
 }  // namespace nudge

@@ -32,14 +32,13 @@ class LoanScheduler final : public TaskLender {
   void on_view(const ViewPointer& view);
   void on_commit(Step step) { begin_step(step + 1); }
 
-  [[nodiscard]] bool select_for_audit(const Activation& activation) override {
-    return audits_.select_activation(activation, core_.get_table());
-  }
-  void on_task_ready(const Activation& activation, TaskIndex task) override;
+  [[nodiscard]] Demand get_demand() const override { return demand_.load(std::memory_order_relaxed); }
+  void on_computed_step() override;
+  void on_tasks(const QueuedTaskTotals& totals) override;
   void on_task_start(Activation& activation, TaskIndex task) override { audits_.on_task_start(activation, task); }
-  void on_dispatch(std::size_t worker_index, double estimated_seconds) override;
-  void on_compute_end(std::size_t worker_index, Duration cpu_time) override;
-  [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
+  void on_dispatch() override;
+  [[nodiscard]] Job* acquire_job(WorkerState& worker) override;
+  void complete_job(std::size_t worker_index) override;
   [[nodiscard]] LoadExchange& get_load_exchange() override { return planner_; }
 
  private:
@@ -60,12 +59,15 @@ class LoanScheduler final : public TaskLender {
   };
 
   void update_costs();
+  void publish_demand();
   void begin_step(Step step);
   void apply_plan(const MemberPlan& plan);
   void receive_request(NodeId thief, const StealRequest& request);
   void receive_loan(NodeId owner, LoanMessage message);
   /// Of the work that an idle worker would take from the engine, if there is any.
-  [[nodiscard]] std::optional<TaskPriority> find_own_priority();
+  [[nodiscard]] std::optional<TaskPriority> find_own_priority() const;
+  /// Of the ready queue.
+  [[nodiscard]] std::optional<TaskPriority> find_next_priority() const;
   void offer_ready_tasks();
   void lend_planned_tasks();
   void lend_random_tasks();
@@ -116,6 +118,7 @@ class LoanScheduler final : public TaskLender {
   TimePoint next_serve_time_;
   Timer request_timer_;
   Timer backup_timer_;
+  alignas(kCacheLineBytes) std::atomic<Demand> demand_ = Demand::kNone;
 };
 
 }  // namespace nudge

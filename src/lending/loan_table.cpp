@@ -53,7 +53,8 @@ void LoanTable::on_view(const View& view, const std::set<NodeId>& failed_peers) 
   }
 }
 
-void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, double busy_seconds) {
+void LoanTable::lend_tasks(const SafePoint& safe_point, NodeId thief, std::span<const TaskGroup> groups,
+                           double slowdown, double busy_seconds) {
   const TimePoint now = context_.platform.clock.get_time();
   TimePoint due_time = now + from_seconds(busy_seconds + costs_.get_reply_seconds());
   while (!groups.empty()) {
@@ -62,7 +63,7 @@ void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, doub
     double transfer_seconds = 0;
     for (; !groups.empty() && transfer_seconds <= kMaxTransferInMessages * costs_.get_message_seconds();
          groups = groups.subspan(1)) {
-      message.patches.push_back(add_group(loan, groups.front()));
+      message.patches.push_back(add_group(safe_point, loan, groups.front()));
       transfer_seconds += costs_.estimate_transfer_seconds(static_cast<double>(groups.front().size_bytes));
       due_time += from_seconds(std::min(slowdown, kMaxAwaitedSlowdown) * groups.front().seconds);
     }
@@ -74,14 +75,14 @@ void LoanTable::lend_tasks(NodeId thief, std::span<const TaskGroup> groups, doub
   }
 }
 
-LentPatch LoanTable::add_group(Loan& loan, const TaskGroup& group) {
+LentPatch LoanTable::add_group(const SafePoint& safe_point, Loan& loan, const TaskGroup& group) {
   Activation& activation = *group.activation;
   NUDGE_CHECK(activation.running_task_count == 0);
   LentPatch patch{activation.execution.encode_for_tasks(group.tasks)};
   for (const TaskIndex index : group.tasks) {
-    const LentTask task{next_id_++, index, engine_.get_core().get_queue().get_priority(activation, index),
+    const LentTask task{next_id_++, index, engine_.get_core().get_priority(activation, index),
                         activation.tasks[index].estimated_seconds};
-    engine_.get_core().lend_task(activation, index);
+    engine_.get_core().lend_task(safe_point, activation, index);
     patch.tasks.push_back(task);
     loan.records.push_back(
         {task, get_task_identity(activation, index), &activation, activation.serial, patch.encoded_execution});

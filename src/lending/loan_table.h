@@ -23,9 +23,10 @@ class LoanTable {
   void on_view(const View& view, const std::set<NodeId>& failed_peers);
   /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second,
   /// and `busy_seconds` the work that it is known to have.
-  void lend_tasks(NodeId thief, std::span<const TaskGroup> groups, double slowdown, double busy_seconds);
+  void lend_tasks(const SafePoint& safe_point, NodeId thief, std::span<const TaskGroup> groups, double slowdown,
+                  double busy_seconds);
   /// Sends a copy of a ready task to `thief`, and returns another for this node to run. Their results are only
-  /// compared. No task of the activation is running.
+  /// compared. No task of the activation is running, and its lock is held.
   [[nodiscard]] LentPatch start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority);
   /// Returns an overdue task that this node should run too. `next_priority` is that of its other work, if it has any.
   [[nodiscard]] std::optional<LentPatch> take_backup_task(std::optional<TaskPriority> next_priority);
@@ -65,7 +66,7 @@ class LoanTable {
     bool is_reliable = true;  ///< False once its epoch has ended, as messages may then have been lost.
   };
 
-  [[nodiscard]] LentPatch add_group(Loan& loan, const TaskGroup& group);
+  [[nodiscard]] LentPatch add_group(const SafePoint& safe_point, Loan& loan, const TaskGroup& group);
   [[nodiscard]] TimePoint get_backup_time(const Loan& loan, const TaskRecord& record) const;
   /// The task that the thief runs last among those before `end_priority` that have no result and no backup.
   [[nodiscard]] static std::optional<std::size_t> find_backup_index(const Loan& loan, TaskPriority end_priority);

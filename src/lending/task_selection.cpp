@@ -17,7 +17,7 @@ std::vector<std::pair<double, std::size_t>> rank_activations(const ActivationTab
     for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
       if (activation.tasks[task].queue_entry == 0) continue;
       seconds += activation.tasks[task].estimated_seconds;
-      size_bytes = get_task_bytes(activation, task) * static_cast<double>(activation.cost.stage_tasks.size());
+      size_bytes = activation.get_task_bytes(task) * static_cast<double>(activation.cost.stage_tasks.size());
     }
     if (seconds == 0 || get_stage_key(activation) >= limits.end_stage) continue;
     heap.emplace_back(seconds / costs.estimate_transfer_seconds(size_bytes), activation.table_index);
@@ -32,13 +32,14 @@ bool is_faster_on_thief(const Activation& activation, TaskIndex task, const Loan
   const double seconds = activation.tasks[task].estimated_seconds;
   const double return_seconds = limits.thief_busy_seconds + costs.get_reply_seconds() +
                                 limits.thief_slowdown * seconds +
-                                2 * costs.estimate_transfer_seconds(get_task_bytes(activation, task));
+                                2 * costs.estimate_transfer_seconds(activation.get_task_bytes(task));
   return LoanCosts::kMinGainFactor * return_seconds < limits.owner_slowdown * seconds;
 }
 
 }  // namespace
 
-std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCosts& costs, LoanLimits limits) {
+std::vector<TaskGroup> select_tasks(const SafePoint& /*safe_point*/, const ActivationTable& table,
+                                    const LoanCosts& costs, LoanLimits limits) {
   std::vector<TaskGroup> groups;
   for (auto heap = rank_activations(table, costs, limits); !heap.empty() && limits.seconds > 0; heap.pop_back()) {
     std::ranges::pop_heap(heap);

@@ -39,14 +39,8 @@ struct LoanLimits {
   }
 };
 
-/// The task's share of the bytes that lending its whole stage would transfer.
-[[nodiscard]] inline double get_task_bytes(const Activation& activation, TaskIndex task) {
-  const PatchCost& cost = activation.cost;
-  return cost.history[cost.stage_tasks[activation.tasks[task].compute_index].history_index].transfer_bytes;
-}
-
 /// Returns queued tasks within `limits`, those with the most work per byte first.
-[[nodiscard]] std::vector<TaskGroup> select_tasks(const ActivationTable& table, const LoanCosts& costs,
-                                                  LoanLimits limits);
+[[nodiscard]] std::vector<TaskGroup> select_tasks(const SafePoint& safe_point, const ActivationTable& table,
+                                                  const LoanCosts& costs, LoanLimits limits);
 
 }  // namespace nudge

@@ -115,7 +115,7 @@ class Node::Components final : public ControlObserver {
                  {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                   .on_complete = [this](const auto& substitutes) { finish_recovery(substitutes); }}),
         deadlock_detector(context, engine, dispatcher) {
-    if (!options.has_task_priorities) engine.get_core().get_queue().disable_priorities();
+    if (!options.has_task_priorities) engine.get_core().disable_priorities();
   }
 
   void on_view(const ViewPointer& new_view) override {
@@ -125,8 +125,10 @@ class Node::Components final : public ControlObserver {
       return platform.process.restart();
     }
     if (!checkpoints.apply_variables(control->get_variables())) return;
+    engine.collect_ledgers();
     view = new_view;
     messenger.begin_epoch(view->get_epoch(), [this] {
+      const SafePoint safe_point = engine.get_core().enter_safe_point();
       health.on_view(view);
       storage->on_view(view);
       lender.on_view(view);

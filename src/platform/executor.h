@@ -1,6 +1,8 @@
 // The workers that run application code.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 
 #include "base/ids.h"
@@ -27,17 +29,21 @@ class Job {
   ~Job() = default;
 };
 
-/// Workers call these themselves, under the node lock, so that a task costs no context switch.
+/// Workers call these themselves, so that a task costs no context switch.
 class JobSource {
  public:
-  /// Returns null if nothing is ready. The worker then sleeps until Executor::wake_worker.
-  [[nodiscard]] virtual Job* acquire_job(std::size_t worker_index) = 0;
-  /// `cpu_time` is the sum over the job's parts.
+  /// Without the node lock, after a job or a wake-up. May complete the job and return the next one. If it returns null,
+  /// complete_job follows after a job, and then acquire_job. `cpu_time` is the sum over the job's parts.
+  [[nodiscard]] virtual Job* try_next_job(std::size_t /*worker_index*/, Duration /*cpu_time*/) { return nullptr; }
+
+  // Under the node lock.
   virtual void complete_job(std::size_t worker_index, Duration cpu_time) = 0;
-  /// Called without the lock, at most once before complete_job, if another thread holds the lock. Returns a job to run
-  /// instead of waiting, or null. complete_job then completes both.
-  [[nodiscard]] virtual Job* take_reserve_job(std::size_t /*worker_index*/) { return nullptr; }
-  /// The size of the node's patches, with which the workers' buffer caches grow.
+  /// Returns null if nothing is ready. The worker then sleeps until Executor::wake_worker, unless has_queued_job.
+  [[nodiscard]] virtual Job* acquire_job(std::size_t worker_index) = 0;
+  /// Called once the worker counts as sleeping, for the jobs that others have queued without the node lock meanwhile.
+  [[nodiscard]] virtual bool has_queued_job() const { return false; }
+
+  /// Thread-safe. The size of the node's patches, with which the workers' buffer caches grow.
   [[nodiscard]] virtual std::uint64_t get_state_bytes() const { return 0; }
 
  protected:
@@ -51,8 +57,11 @@ class Executor {
   [[nodiscard]] virtual std::size_t get_worker_count() const = 0;
   /// Workers start asleep.
   virtual void set_job_source(JobSource& source) = 0;
-  /// Makes one sleeping worker, if there is one, call acquire_job later. Cheap when none sleeps.
+  /// Makes one sleeping worker, if there is one, look for a job. Thread-safe, and cheap when none sleeps.
   virtual void wake_worker() = 0;
+  /// For JobSource::try_next_job. Does not call `function` if the node has stopped, nor without `must_wait` if another
+  /// thread holds the lock for more than a few microseconds.
+  virtual void run_under_node_lock(bool /*must_wait*/, absl::FunctionRef<void()> function) { function(); }
   /// See CallSlot::inspect_call. Does nothing if the workers are not threads.
   virtual void inspect_call(std::size_t /*worker_index*/,
                             const std::function<void(const ApplicationCall&)>& /*inspect*/) const {}

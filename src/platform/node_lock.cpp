@@ -4,9 +4,9 @@
 
 namespace nudge {
 
-bool NodeLock::try_lock_polling() {
+bool NodeLock::try_lock_polling(Duration max_time) {
   if (try_lock()) return true;
-  const TimePoint deadline = std::chrono::steady_clock::now() + max_spin_time_;
+  const TimePoint deadline = std::chrono::steady_clock::now() + max_time;
   while (std::chrono::steady_clock::now() < deadline) {
     if (holder_.load(std::memory_order_relaxed) == std::thread::id() && try_lock()) return true;
   }
@@ -14,7 +14,7 @@ bool NodeLock::try_lock_polling() {
 }
 
 void NodeLock::lock() {
-  if (try_lock_polling()) return;
+  if (try_lock_polling(max_spin_time_)) return;
   mutex_.lock();
   holder_.store(std::this_thread::get_id(), std::memory_order_relaxed);
 }

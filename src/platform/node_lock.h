@@ -29,8 +29,8 @@ class NodeLock {
 
   void lock();
   [[nodiscard]] bool try_lock();
-  /// Polls for the spin time, and does not sleep.
-  [[nodiscard]] bool try_lock_polling();
+  /// Polls for up to `max_time`, and does not sleep.
+  [[nodiscard]] bool try_lock_polling(Duration max_time);
   void unlock();
   [[nodiscard]] bool is_held_by_this_thread() const {
     return holder_.load(std::memory_order_relaxed) == std::this_thread::get_id();

@@ -19,6 +19,8 @@ namespace {
 /// With several workers the holder of the node lock runs on another core, and usually releases it sooner than a thread
 /// can sleep and wake. With one worker they may share a core, so nothing spins. See journal/worker-scheduling.md.
 constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
+/// The report of another worker ends within this time, and most callbacks of the event loop do not.
+constexpr Duration kMaxOptionalLockTime = std::chrono::microseconds(5);
 /// A pinned worker that has no job polls for this long, since the node's other workers usually queue one soon.
 constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
@@ -52,7 +54,7 @@ Duration run_parts(Job& job, std::atomic<std::uint64_t>& progress_count, ThreadC
 }  // namespace
 
 /// Sleeps on a POSIX semaphore, because std::binary_semaphore spins and yields first.
-struct ThreadExecutor::Worker final : Waker {
+struct alignas(2 * kCacheLineBytes) ThreadExecutor::Worker final : Waker {
   explicit Worker(std::size_t worker_index) : index(worker_index) { sem_init(&semaphore, 0, 0); }
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
@@ -78,11 +80,13 @@ struct ThreadExecutor::Worker final : Waker {
   sem_t semaphore{};
   std::thread thread;
   std::future<void> thread_end;
+  std::atomic<bool> is_sleeping = true;
   std::atomic<CallSlot*> call_slot = nullptr;
   std::atomic<std::uint64_t> progress_count = 0;
 };
 
-ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count) : loop_(loop), monitor_(worker_count) {
+ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count)
+    : loop_(loop), monitor_(worker_count), sleeping_count_(worker_count) {
   if (worker_count > 1) loop.get_lock().set_max_spin_time(kMaxLockSpinTime);
   for (std::size_t index = 0; index < worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(index));
@@ -93,14 +97,42 @@ ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count) : loop
 ThreadExecutor::~ThreadExecutor() = default;
 
 void ThreadExecutor::wake_worker() {
+  if (sleeping_count_ == 0) return;
+  std::unique_lock guard(sleep_lock_);
   if (sleeping_workers_.empty()) return;
-  loop_.get_lock().wake_after_unlock(*sleeping_workers_.back());
+  Worker& worker = *sleeping_workers_.back();
   sleeping_workers_.pop_back();
+  --sleeping_count_;
+  worker.is_sleeping = false;
+  guard.unlock();
+  NodeLock& lock = loop_.get_lock();
+  lock.is_held_by_this_thread() ? lock.wake_after_unlock(worker) : worker.wake();
 }
+
+bool ThreadExecutor::cancel_sleep(Worker& worker) {
+  const std::lock_guard guard(sleep_lock_);
+  if (std::erase(sleeping_workers_, &worker) == 0) return false;
+  --sleeping_count_;
+  worker.is_sleeping = false;
+  return true;
+}
+
+void ThreadExecutor::run_under_node_lock(bool must_wait, absl::FunctionRef<void()> function) {
+  NodeLock& lock = loop_.get_lock();
+  if (must_wait) {
+    lock.lock();
+  } else if (!lock.try_lock_polling(kMaxOptionalLockTime)) {
+    return;
+  }
+  const std::lock_guard guard(lock, std::adopt_lock);
+  if (is_active()) function();
+}
+
+bool ThreadExecutor::is_active() const { return !loop_.is_stopped() && !CrashReporter::has_crashed(); }
 
 std::optional<std::uint64_t> ThreadExecutor::get_progress_count(std::size_t worker_index) const {
   const Worker* worker = workers_.at(worker_index).get();
-  if (std::ranges::count(sleeping_workers_, worker) > 0) return std::nullopt;
+  if (worker->is_sleeping) return std::nullopt;
   // One part of a job can make several calls of the application, and the task timeout applies to each.
   const CallSlot* slot = worker->call_slot;
   return worker->progress_count.load(std::memory_order_relaxed) + (slot != nullptr ? slot->get_call_count() : 0);
@@ -158,31 +190,36 @@ void ThreadExecutor::run_worker(Worker& worker) {
 }
 
 void ThreadExecutor::run_jobs(Worker& worker, BufferCache& buffer_cache) {
-  const auto is_active = [this] { return !loop_.is_stopped() && !CrashReporter::has_crashed(); };
-  NodeLock& lock = loop_.get_lock();
   ThreadCpuClock cpu_clock;
-  std::unique_lock guard(lock);
-  while (is_active()) {
-    Job* job = source_->acquire_job(worker.index);
-    if (job == nullptr) return sleeping_workers_.push_back(&worker);
-    if (lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
-    const std::uint64_t state_bytes = source_->get_state_bytes();
-    guard.unlock();
-
-    buffer_cache.set_capacity(BufferCache::compute_worker_capacity(workers_.size(), state_bytes));
-    const Duration cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
-
-    // The results of unmeasured jobs are messages and ready tasks, so they are worth a short wait.
-    if (job->is_measured() ? lock.try_lock() : lock.try_lock_polling()) {
-      guard = std::unique_lock(lock, std::adopt_lock);
-    } else {
-      if (Job* reserve_job = source_->take_reserve_job(worker.index))
-        run_parts(*reserve_job, worker.progress_count, cpu_clock);
-      guard.lock();
-      cpu_clock.invalidate_reading();
+  for (std::optional<Duration> cpu_time; is_active();) {
+    Job* job = source_->try_next_job(worker.index, cpu_time.value_or(Duration{}));
+    if (job == nullptr) {
+      NodeLock& lock = loop_.get_lock();
+      const bool was_free = lock.try_lock();
+      if (!was_free) lock.lock();
+      const std::lock_guard guard(lock, std::adopt_lock);
+      job = acquire_job(worker, cpu_time);
+      if (job == nullptr) return;
+      if (!was_free || lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
     }
-    if (is_active()) source_->complete_job(worker.index, cpu_time);
+    buffer_cache.set_capacity(BufferCache::compute_worker_capacity(workers_.size(), source_->get_state_bytes()));
+    cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
   }
+}
+
+Job* ThreadExecutor::acquire_job(Worker& worker, std::optional<Duration> cpu_time) {
+  if (cpu_time && is_active()) source_->complete_job(worker.index, *cpu_time);
+  while (is_active()) {
+    if (Job* job = source_->acquire_job(worker.index)) return job;
+    {
+      const std::lock_guard guard(sleep_lock_);
+      sleeping_workers_.push_back(&worker);
+      worker.is_sleeping = true;
+      ++sleeping_count_;
+    }
+    if (!source_->has_queued_job() || !cancel_sleep(worker)) break;
+  }
+  return nullptr;
 }
 
 }  // namespace nudge

@@ -6,16 +6,17 @@
 #include <vector>
 
 #include "base/buffer_cache.h"
+#include "base/prefetch.h"
 #include "platform/call_scope.h"
 #include "platform/event_loop.h"
 #include "platform/executor.h"
+#include "platform/polling_lock.h"
 #include "platform/thread_monitor.h"
 
 namespace nudge {
 
 inline constexpr const char* kWorkerThreadName = "nudge-worker";
 
-/// A worker completes one job and acquires the next under one acquisition of the node lock.
 class ThreadExecutor final : public Executor {
  public:
   ThreadExecutor(EventLoop& loop, std::size_t worker_count);
@@ -24,6 +25,7 @@ class ThreadExecutor final : public Executor {
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
   void set_job_source(JobSource& source) override { source_ = &source; }
   void wake_worker() override;
+  void run_under_node_lock(bool must_wait, absl::FunctionRef<void()> function) override;
   [[nodiscard]] const WorkerMonitor& get_monitor() const { return monitor_; }
 
   /// Before run_with_loop. If `processors` is not empty, each worker binds itself to the element at its index.
@@ -47,6 +49,11 @@ class ThreadExecutor final : public Executor {
 
   void run_worker(Worker& worker);
   void run_jobs(Worker& worker, BufferCache& buffer_cache);
+  /// Returns null if the worker must sleep. `cpu_time` is that of the job that it has run, if any.
+  [[nodiscard]] Job* acquire_job(Worker& worker, std::optional<Duration> cpu_time);
+  /// Returns false if the worker has been woken already.
+  bool cancel_sleep(Worker& worker);
+  [[nodiscard]] bool is_active() const;
   void stop_workers();
 
   EventLoop& loop_;
@@ -54,8 +61,10 @@ class ThreadExecutor final : public Executor {
   JobSource* source_ = nullptr;
   std::vector<unsigned> processors_;
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<Worker*> sleeping_workers_;  ///< The last one has the warmest cache.
   bool has_abandoned_workers_ = false;
+  alignas(kCacheLineBytes) PollingLock sleep_lock_;
+  std::vector<Worker*> sleeping_workers_;  ///< Under `sleep_lock_`. The last one has the warmest cache.
+  std::atomic<std::size_t> sleeping_count_;
 };
 
 }  // namespace nudge

@@ -83,6 +83,7 @@ void DeadlockDetector::fail_run(Step step, const std::string& reason) {
 
 DeadlockDetector::Activity DeadlockDetector::measure_activity() const {
   const EngineCore& core = engine_.get_core();
+  const SafePoint safe_point = core.enter_safe_point();
   Activity activity{.is_busy = !dispatcher_.are_all_workers_idle() || engine_.has_pending_work(),
                     .started_job_count = dispatcher_.get_started_job_count(),
                     .failure = engine_.get_step_failure()};

@@ -6,9 +6,6 @@
 namespace nudge {
 namespace {
 
-/// Bounds the cached owners of patches that no longer exist.
-constexpr std::uint64_t kOwnerCacheLifetimeSteps = 64;
-
 std::uint64_t count_message_bytes(const PatchMessage& message) { return sizeof message + message.payload.size(); }
 
 }  // namespace
@@ -57,7 +54,6 @@ void Router::on_commit(Step step) {
   retained_.drop_steps_through(step);
   backlog_.drop_steps_through(step);
   deliveries_.on_commit();
-  table_.drop_steps_through(step);
 }
 
 void Router::set_table(TileTable table) {
@@ -65,17 +61,12 @@ void Router::set_table(TileTable table) {
   const bool is_first_of_epoch = !has_table();
   table_ = std::move(table);
   known_step_ = table_.last_step;
-  if (!is_first_of_epoch) return;
-  cached_owners_.clear();
-  replayer_.start_replay();
+  if (is_first_of_epoch) replayer_.start_replay();
 }
 
 NodeId Router::find_owner(ActivationId id) const {
   NUDGE_CHECK(id.step <= known_step_ && !table_.maps.empty());
-  const auto& [first_step, map] = *table_.find_version(id.step);
-  const auto [cached, is_new] = cached_owners_.try_emplace(std::pair(id.patch, first_step));
-  if (is_new) cached->second = map.find_owner(application_, id.patch);
-  return cached->second;
+  return owner_cache_.find_owner(application_, table_, id);
 }
 
 bool Router::send_message(PatchMessage message, bool is_deferrable) {
@@ -111,11 +102,6 @@ void Router::deliver_early_messages(PatchId patch, Step first_step, Step last_st
       }
     }
   }
-}
-
-void Router::reserve_step(Step step) {
-  if (step.value / kOwnerCacheLifetimeSteps > newest_step_.value / kOwnerCacheLifetimeSteps) cached_owners_.clear();
-  newest_step_ = std::max(newest_step_, step);
 }
 
 Step Router::get_last_step_of_owners(Step step) const {

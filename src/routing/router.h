@@ -11,6 +11,7 @@
 #include "collective/view.h"
 #include "platform/spill_map.h"
 #include "routing/batch_compressor.h"
+#include "routing/owner_cache.h"
 #include "routing/route_batcher.h"
 #include "routing/send_window.h"
 #include "routing/tile_table.h"
@@ -48,6 +49,8 @@ class Router {
   /// Until set_table, nothing is sent, and the owners of the steps after get_newest_step are unknown.
   void on_view(const ViewPointer& view);
   void on_commit(Step step);
+  /// For a committed step.
+  void drop_maps_through(Step step) { table_.drop_steps_through(step); }
   /// `table` is of this epoch.
   void set_table(TileTable table);
   [[nodiscard]] const TileTable& get_table() const { return table_; }
@@ -60,7 +63,11 @@ class Router {
   /// The last step that is known to have the same owners as `step`.
   [[nodiscard]] Step get_last_step_of_owners(Step step) const;
   /// False if the owner is this node, or is not known yet.
-  [[nodiscard]] bool is_remote(ActivationId id) const { return id.step <= known_step_ && find_owner(id) != self_; }
+  [[nodiscard]] bool is_remote(ActivationId id) const { return is_remote(id, owner_cache_); }
+  /// This and get_last_step_of_owners are thread-safe between the calls of on_view, set_table and drop_maps_through.
+  [[nodiscard]] bool is_remote(ActivationId id, OwnerCache& cache) const {
+    return id.step <= known_step_ && cache.find_owner(application_, table_, id) != self_;
+  }
 
   /// From a task of a patch on this node. Returns true if the message leaves the node. With `is_deferrable`, it is
   /// probably not needed before a reduction that is still open.
@@ -77,7 +84,7 @@ class Router {
   [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key);
   [[nodiscard]] bool has_backlog() const { return !backlog_.is_empty(); }
   /// Call before an activation of `step` may start.
-  void reserve_step(Step step);
+  void reserve_step(Step step) { newest_step_ = std::max(newest_step_, step); }
   /// The retained states of `step`.
   [[nodiscard]] std::vector<ActivationSummary> list_sent_states(Step step) const;
   /// `id.step` is at most get_known_step.
@@ -128,8 +135,7 @@ class Router {
   TrafficReplayer replayer_;
   ViewPointer view_;
   TileTable table_;
-  /// By patch and the first step of the map, because the application may compute tile positions slowly.
-  mutable absl::flat_hash_map<std::pair<PatchId, Step>, NodeId> cached_owners_;
+  mutable OwnerCache owner_cache_;
   std::map<Step, StepTraffic> traffic_;
   std::uint64_t early_bytes_ = 0;  ///< Of the early messages in `traffic_`. Beyond a limit, they enter the backlog.
   Step committed_step_;

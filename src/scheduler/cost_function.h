@@ -17,6 +17,12 @@ struct NodeWork {
   double new_link_count = 0;     ///< Peers to which no link is open.
 };
 
+/// A task is worth lending if it takes longer than this.
+struct LoanThreshold {
+  double base_seconds = 0;
+  double seconds_per_byte = 0;
+};
+
 /// Converts work to the elapsed time of one node, at measured costs. It is linear, so the cost of a change of the work
 /// is the cost of the difference.
 class CostFunction {

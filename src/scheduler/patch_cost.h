@@ -98,6 +98,9 @@ class CostModel {
   /// For a task whose chain of dependent tasks exceeds a worker's share of the stage. Precedes the probes.
   [[nodiscard]] static std::uint32_t get_long_chain_order(float chain_seconds);
 
+  /// Keeps the class of `order`, and the power of two of the time by which it sorts.
+  [[nodiscard]] static std::uint32_t coarsen_order(std::uint32_t order) { return order & 0xffe00000U; }
+
   [[nodiscard]] float estimate_task_seconds(const TaskHistory& task) const;
   /// Includes any change that is measured for the patch in this step.
   [[nodiscard]] float estimate_stage_task_seconds(const PatchCost& cost, std::size_t task_index) const;

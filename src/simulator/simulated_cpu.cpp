@@ -188,10 +188,10 @@ void SimulatedCpu::run_worker(std::size_t worker_index) {
 bool SimulatedCpu::advance_worker(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   const SimulatedTimeScope overhead;
-  if (const auto cpu_time = std::exchange(worker.job_cpu_time, std::nullopt)) {
-    source_->complete_job(worker_index, *cpu_time);
-  }
-  Job* job = is_halted_ || source_ == nullptr ? nullptr : source_->acquire_job(worker_index);
+  const std::optional<Duration> cpu_time = std::exchange(worker.job_cpu_time, std::nullopt);
+  Job* job = source_ == nullptr ? nullptr : source_->try_next_job(worker_index, cpu_time.value_or(Duration{}));
+  if (job == nullptr && cpu_time && !is_halted_) source_->complete_job(worker_index, *cpu_time);
+  if (job == nullptr && source_ != nullptr && !is_halted_) job = source_->acquire_job(worker_index);
   Duration duration = scale_duration(overhead.get_charged_time(), get_slowdown());
   bool is_batched = false;
   if (job != nullptr && !is_halted_) {

@@ -37,9 +37,11 @@ class RepeatedJob final : public JobSource, private Job {
     cpu_times.push_back(cpu_time);
     if (cpu_times.size() == job_count_) host_.get_process().exit(ExitCode::kResumable, "done");
   }
-  Job* take_reserve_job(std::size_t /*worker_index*/) override { return has_reserve ? this : nullptr; }
+  Job* try_next_job(std::size_t /*worker_index*/, Duration /*cpu_time*/) override {
+    return std::exchange(has_unlocked_job, false) ? this : nullptr;
+  }
 
-  bool has_reserve = false;
+  static inline thread_local bool has_unlocked_job = false;
   std::vector<Duration> cpu_times;
 
  private:
@@ -73,20 +75,20 @@ TEST(Host, WorkersRunJobsInParallelAndCompleteEachOnce) {
   EXPECT_FALSE(outcome.is_restart);
 }
 
-TEST(Host, WorkerRunsItsReserveWhileTheLoopHoldsTheLock) {
+TEST(Host, WorkerStartsItsNextJobWhileTheNodeLockIsHeld) {
   Host host({.secret = "secret", .worker_count = 1});
   std::latch lock_taken(1);
-  std::latch reserve_started(1);
+  std::latch second_job_started(1);
   std::size_t run_count = 0;
-  RepeatedJob jobs(host, 1, [&] {
-    if (++run_count == 2) return reserve_started.count_down();
+  const RepeatedJob jobs(host, 1, [&] {
+    if (++run_count == 2) return second_job_started.count_down();
     host.get_event_loop().post([&] {
       lock_taken.count_down();
-      reserve_started.wait();
+      second_job_started.wait();
     });
     lock_taken.wait();
+    RepeatedJob::has_unlocked_job = true;
   });
-  jobs.has_reserve = true;
   std::ignore = host.run();
   EXPECT_EQ(run_count, 2U);
   EXPECT_EQ(jobs.cpu_times.size(), 1U);
