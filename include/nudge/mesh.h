@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "nudge/core.h"
+#include "nudge/mesh_implicit.h"
 #include "nudge/mesh_kernel.h"
 #include "nudge/mesh_options.h"
 #include "nudge/mesh_particles.h"
@@ -193,6 +194,9 @@ class SimulationBase : public Application {
   ControlBuilder add_elliptic_solve(std::string name, const EllipticProblem& problem);
   ControlBuilder add_tridiagonal_solve(std::string name, const TridiagonalProblem& problem);
   ControlBuilder add_axis_sum(std::string name, const AxisSum& sum);
+  /// These two add up to 6 temporary fields. The step fails if they do not converge.
+  void add_krylov_solve(const std::string& name, const KrylovProblem& problem);
+  ControlBuilder add_implicit_step(const std::string& name, const ImplicitProblem& problem);
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override;
   [[nodiscard]] std::uint64_t get_step_count() const override;

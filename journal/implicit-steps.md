@@ -1,0 +1,62 @@
+# Krylov solves and implicit steps
+
+## Problem
+
+A Newton-Krylov step written from the manual took 128 lines and had no error control. 32 scalars could not hold
+GMRES(10), each new basis vector copied the basis, and the preconditioner's setup ran in all 297 iterations.
+
+SUNDIALS itself does not fit. It owns the control flow and calls the right-hand side, while here every patch must return
+to the runtime between stages, and may move to another node. So the methods are state machines over blocks, with
+ARKODE's error norm and its factor 0.25 after a failed Newton iteration.
+
+## One loop for all evaluations
+
+The user's operations exist once. An operation after them measures their result, waits for one global sum, and jumps to
+whatever the method asks for next. Nested `add_do_while` loops were rejected: steps, attempts, Newton iterations,
+restarts and Krylov iterations need 5 levels of the 4 that exist, and the right-hand side would be compiled 3 times.
+Every patch keeps the small matrices, 16 KB at a restart length of 30, so no scalar and no root patch is needed.
+
+## One reduction per iteration
+
+| option | reductions in iteration j | why not |
+|---|---|---|
+| Modified Gram-Schmidt, the default of SUNDIALS | j + 2 | Latency. |
+| Classical Gram-Schmidt with the norm by Pythagoras | 1 | A good preconditioner makes the image nearly parallel to the basis, so the norm cancels, and later projections assume it is 1. |
+| The same, with the last vector's products in the next sum (chosen) | 1 | It takes twice as many inner products. |
+
+The Arnoldi relation holds whatever norm is used, so a wrong norm only spoils the projections, and those use the measured
+Gram matrix. Below a remainder of 1e-7 the cycle ends, and the next starts from the true residual. These options were
+compared by analysis, not by runs.
+
+The basis lies in blocks of 2, 2, 4, 8 ... vectors, which are created when they are reached. One block of full size
+would clear 60 vectors for a solve that needs 6.
+
+A linear operator with inhomogeneous walls is affine. Its products are differences around the iterate, like those of
+Newton's method, so one code serves both. The step is 2^20 times the iterate, since it has no truncation error.
+
+## The scheme
+
+The implicit table is TR-BDF2. ARKODE's ARK2 pairs it with an explicit table whose last stage is not the result, so the
+explicit correction would be added after the last stiff solve and never be damped. The explicit table here has the same
+stage times and ends with its weights, (1 - 1/(4 g), 1/(4 g), 0) for g = 1 - 1/sqrt(2). The pair is of second order.
+
+- The error estimate is the difference to TR-BDF2's third-order weights. In a stiff component it grows with the
+  stiffness, for example after a regrid has disturbed the state. Above 0.1 it is therefore multiplied by the inverse of
+  the stage's matrix, as Hosea and Shampine propose. That is one more cycle of GMRES.
+- A stage's rate is recovered from its equation, because evaluating it would multiply the Newton error by the stiffness.
+- Newton's method tests the residual, which bounds the error of a dissipative problem. Once rounding stalls the
+  residual, it tests the update. It always iterates once, or a slow solution would never change.
+- The first guess is the last stage. An extrapolation would save iterations, but can make a temperature negative.
+
+## Results
+
+Robertson's reactions at a tolerance of 1e-6 reach t = 40 in 237 steps, within 3e-5 of the published values, and 4e5
+in 651. Beyond that Newton's method fails at the steps that the error allows: the decade up to 4e8 takes 3,001 steps and
+1,525 rejections, and 1e11 is out of reach. Two guesses were wrong. A perturbation of 2e-8 in place of 1e-6 gave 3,019
+steps, and judging divergence by the updates changed nothing. The cause is not established.
+
+In `examples/implicit` on 10 patches of 32^2 cells, the step grows to 0.4, which is 1e5 explicit steps, with about 7
+Newton and 60 Krylov iterations.
+
+The preconditioner's walls were first `wall(u) - wall(0)`. Its rounding error is large against a small correction, and the
+elliptic solve refused it as not affine. The slope is now taken at 2^200.

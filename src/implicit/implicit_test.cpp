@@ -1,0 +1,288 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "mesh/cell_fields.h"
+#include "mesh/testing/profiles.h"
+#include "simulator/simulation_run.h"
+
+namespace nudge::mesh {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+double get_count(const StepSnapshot& step, Reduction reduction, int index = 0) {
+  const auto result =
+      std::ranges::find(step.commit.reductions, ReductionKey{step.commit.step, reduction.index}, &ReductionResult::key);
+  return view_as<double>(result->values.get_bytes())[index];
+}
+
+/// Adds -diffusivity * laplacian(input) + velocity * d(input)/dx to `output`, times `sign`.
+void add_transport(SimulationBase& simulation, Field input, Field output, double sign, double diffusivity,
+                   double velocity) {
+  const auto compute_flux = [=](Region& region, int axis, const OutputView& flux) {
+    region.for_each_face(axis, [&, u = region.read(input)](const Index& face) {
+      const double lower = u(shift_index(face, axis, -1)), upper = u(face);
+      flux(face) = diffusivity * (lower - upper) / region.get_geometry().cell_size[axis] +
+                   (axis == 0 ? velocity * 0.5 * (lower + upper) : 0);
+    });
+  };
+  simulation.add_flux_update("transport", output, -sign, compute_flux).reads(input);
+}
+
+double get_plane(const Point& point) { return 1 + 2 * point[0] - point[1]; }
+
+/// Steady convection and diffusion between walls that hold the linear solution get_plane.
+class ConvectionProgram {
+ public:
+  static constexpr double kVelocity = 10;
+
+  ConvectionProgram(int dimension_count, bool is_preconditioned, KrylovProblem problem = {})
+      : simulation(dimension_count, {.root_patches = {2, 3, 1},
+                                     .patch_cells = 4,
+                                     .max_level = 1,
+                                     .refine_initial_state = true,
+                                     .boundaries = {Boundary::kWall, Boundary::kWall}}) {
+    const auto get_ghost = [](const WallGhost& ghost) {
+      Point wall = ghost.coordinates;
+      wall[ghost.axis] = ghost.is_upper ? 1 : 0;
+      return 2 * get_plane(wall) - ghost.mirror_value;
+    };
+    problem.solution = solution = simulation.add_field("solution", {.halo_width = 1, .wall = get_ghost});
+    problem.source = simulation.add_field("source");
+    problem.iteration_count = iterations = simulation.add_reduction("iterations", Max{});
+    simulation.set_initializer(create_profile_kernel(problem.source, [](const Point&) { return 2 * kVelocity; }));
+    simulation.set_refinement_criterion(create_half_space_criterion(0, 0.49));
+    problem.apply_operator = [&](Field input, Field output) {
+      add_transport(simulation, input, output, 1, 1, kVelocity);
+    };
+    if (is_preconditioned) {
+      problem.precondition = [&](Field input, Field output) {
+        simulation.add_elliptic_solve("diffuse", {.solution = output, .source = input, .tolerance = 1e-2});
+      };
+    }
+    simulation.add_krylov_solve("convect", problem);
+  }
+
+  SimulationBase simulation;
+  Field solution;
+  Reduction iterations;
+};
+
+double compute_max_error(const SimulationBase& simulation, const StepSnapshot& step, Field field,
+                         const ScalarProfile& get_expected) {
+  const Topology topology = read_topology(simulation.get_configuration());
+  double max_error = 0;
+  for (const PatchSnapshot& patch : step.patches) {
+    const double* value = patch.get_values(field).data();
+    topology.get_cell_box().for_each_index([&](const Index& cell) {
+      const Point center = topology.get_geometry(patch.id, patch.get_location()).get_cell_center(cell);
+      max_error = std::max(max_error, std::abs(*value++ - get_expected(center)));
+    });
+  }
+  return max_error;
+}
+
+TEST(KrylovSolve, GivesTheSameSolutionWithAndWithoutAPreconditioner) {
+  for (const int dimension_count : {2, 3}) {
+    const ConvectionProgram plain(dimension_count, false, {.tolerance = 1e-12, .restart_length = 20});
+    const ConvectionProgram preconditioned(dimension_count, true, {.tolerance = 1e-12});
+    const StepSnapshot plain_step = run_simulation(plain.simulation, 2).back();
+    const std::vector<StepSnapshot> steps = run_simulation(preconditioned.simulation, 3);
+    EXPECT_THAT(list_field_values(plain_step, plain.solution),
+                testing::Pointwise(testing::DoubleNear(1e-10), list_field_values(steps[1], plain.solution)));
+    EXPECT_LT(compute_max_error(plain.simulation, plain_step, plain.solution, get_plane), 1e-10);
+    EXPECT_GT(get_count(plain_step, plain.iterations), 60);
+    EXPECT_LT(get_count(steps[1], plain.iterations), 30);
+    EXPECT_EQ(get_count(steps[2], plain.iterations), 0) << "the last solution is the guess";
+  }
+}
+
+TEST(KrylovSolve, NamesItsResidualsIfItDoesNotConverge) {
+  const ConvectionProgram program(2, false, {.max_iteration_count = 6, .restart_length = 3});
+  EXPECT_THAT([&] { return run_simulation(program.simulation, 2); },
+              ThrowsMessage<Error>(AllOf(HasSubstr("'convect' has not reached"),
+                                         testing::ContainsRegex("were [0-9.]+, [0-9.]+, [0-9.]+"))));
+}
+
+/// The same ordinary differential equations in every cell.
+class CellEquations {
+ public:
+  using Values = std::array<double, 3>;
+  using Rates = std::function<Values(double time, const Values&)>;
+
+  CellEquations(const Values& initial, double first_dt, const Rates& implicit_rates, const Rates& explicit_rates,
+                ImplicitProblem problem) {
+    problem.state = state;
+    problem.time = time;
+    problem.dt = simulation.add_scalar("dt", first_dt);
+    problem.counts = counts;
+    simulation.set_initializer([=, field = state](Region& region) {
+      for (int component = 0; component < 3; ++component)
+        std::fill_n(region.write_array(field) + 4 * component, 4, initial[component]);
+    });
+    problem.implicit_rate = create_map(implicit_rates);
+    if (explicit_rates) problem.explicit_rate = create_map(explicit_rates);
+    simulation.add_implicit_step("react", problem);
+  }
+
+  [[nodiscard]] Values get_values(const StepSnapshot& step) const {
+    const std::span<const double> values = step.patches.front().get_values(state);
+    return {values[0], values[4], values[8]};
+  }
+
+  Simulation<2> simulation{{.root_patches = {1, 1}, .patch_cells = 2}};
+  Field state = simulation.add_field("state", {.component_count = 3});
+  Scalar time = simulation.add_scalar("time");
+  Reduction counts = simulation.add_reduction("counts", Max{}, {.size = kImplicitCountSize});
+
+ private:
+  FieldMap create_map(const Rates& rates) {
+    return [=, this](Field input, Field output) {
+      const auto compute_rates = [=, scalar = time](Region& region) {
+        const double* u = region.read_array(input);
+        for (int cell = 0; cell < 4; ++cell) {
+          const Values values = rates(region.get_scalar(scalar), {u[cell], u[4 + cell], u[8 + cell]});
+          for (int component = 0; component < 3; ++component)
+            region.write_array(output)[4 * component + cell] = values[component];
+        }
+      };
+      simulation.add_kernel("rates", compute_rates).reads_local(input).writes(output);
+    };
+  }
+};
+
+auto create_constant(double value) {
+  return [=](const GlobalState&) { return value; };
+}
+
+/// The values are those that Hairer and Wanner and the cvRoberts example of SUNDIALS give for this problem.
+TEST(ImplicitStep, SolvesRobertsonsReactions) {
+  const auto get_rates = [](double, const CellEquations::Values& y) {
+    const double decay = 0.04 * y[0] - 1e4 * y[1] * y[2], pairing = 3e7 * y[1] * y[1];
+    return CellEquations::Values{-decay, decay - pairing, pairing};
+  };
+  for (const auto& [duration, expected] : std::map<double, CellEquations::Values>{
+           {40, {0.7158270687, 9.185534765e-6, 0.2841637457}}, {4e5, {4.938e-3, 1.985e-8, 0.9951}}}) {
+    const CellEquations equations({1, 0, 0}, 1.0, get_rates, {},
+                                  {.relative_tolerance = 1e-6,
+                                   .absolute_tolerance = {1e-13, 1e-18, 1e-8},
+                                   .duration = create_constant(duration)});
+    const StepSnapshot step = run_simulation(equations.simulation, 1).back();
+    for (int index = 0; index < 3; ++index)
+      EXPECT_NEAR(equations.get_values(step)[index], expected[index], 1e-3 * expected[index]);
+    EXPECT_EQ(step.patches.front().descriptor.scalars[equations.time.index], duration);
+    EXPECT_GT(get_count(step, equations.counts, kRejectedSteps), 0) << "the first dt is far too long";
+    EXPECT_LT(get_count(step, equations.counts, kAcceptedSteps), 2500);
+  }
+}
+
+TEST(ImplicitStep, IsOfSecondOrderWithAnExplicitPart) {
+  const auto get_decay = [](double time, const CellEquations::Values& y) {
+    return CellEquations::Values{-2 * time * y[0], -2 * time * y[1]};
+  };
+  const auto get_rotation = [](double time, const CellEquations::Values& y) {
+    return CellEquations::Values{-y[1], y[0], std::cos(time)};
+  };
+  const auto compute_error = [&](double dt, double tolerance) {
+    const CellEquations equations({1, 0, 0}, dt, get_decay, get_rotation,
+                                  {.relative_tolerance = tolerance,
+                                   .absolute_tolerance = {tolerance},
+                                   .max_dt = create_constant(dt),
+                                   .duration = create_constant(1)});
+    const auto [x, y, z] = equations.get_values(run_simulation(equations.simulation, 1).back());
+    return std::hypot(x - std::cos(1) / std::numbers::e, y - std::sin(1) / std::numbers::e, z - std::sin(1));
+  };
+  EXPECT_NEAR(compute_error(1.0 / 32, 1e-4) / compute_error(1.0 / 64, 1e-4), 4, 0.3);
+  EXPECT_LT(compute_error(1, 1e-9), 1e-6);
+}
+
+TEST(ImplicitStep, TakesLongStepsAtAnyStiffness) {
+  for (const double stiffness : {1e3, 1e8, 1e13}) {
+    const auto get_rates = [=](double time, const CellEquations::Values& y) {
+      return CellEquations::Values{stiffness * (std::cos(time) - y[0]) - std::sin(time)};
+    };
+    const CellEquations equations({1, 0, 0}, 0.1, get_rates, {},
+                                  {.relative_tolerance = 1e-5, .duration = create_constant(1)});
+    const StepSnapshot step = run_simulation(equations.simulation, 1).back();
+    EXPECT_NEAR(equations.get_values(step)[0], std::cos(1), 2e-5) << stiffness;
+    EXPECT_LT(get_count(step, equations.counts, kAcceptedSteps), 20) << stiffness;
+  }
+}
+
+TEST(ImplicitStep, RetriesAfterARateThatIsNotFiniteAndNamesTheResidualsIfThatFails) {
+  const auto get_drain = [](double, const CellEquations::Values& y) {
+    return CellEquations::Values{-2 * std::sqrt(y[0])};
+  };
+  const CellEquations draining({1, 0, 0}, 100, get_drain, {}, {});
+  const StepSnapshot step = run_simulation(draining.simulation, 1).back();
+  EXPECT_GT(get_count(step, draining.counts, kRejectedSteps), 2);
+  EXPECT_NEAR(draining.get_values(step)[0], std::pow(1 - step.patches.front().descriptor.scalars[0], 2), 1e-4);
+  const auto get_failure = [](double time, const CellEquations::Values&) {
+    return CellEquations::Values{time > 0 ? std::nan("") : 1};
+  };
+  const CellEquations failing({1, 0, 0}, 1, get_failure, {}, {});
+  EXPECT_THAT([&] { return run_simulation(failing.simulation, 1); },
+              ThrowsMessage<Error>(
+                  AllOf(HasSubstr("'react' has found no acceptable step"), HasSubstr("Newton residuals were"))));
+}
+
+/// Diffusion and explicit convection on a mesh that changes in every step, inside other constructs.
+SimulationBase create_random_program(int seed) {
+  const auto has_feature = [=](int feature) { return hash_to_unit({seed, feature}) < 0.5; };
+  MeshOptions options{.root_patches = {2, 2, 1}, .patch_cells = 4, .max_level = 1};
+  const bool has_twist = has_feature(0);
+  if (has_twist) add_twist_connection(options, 0.3);
+  SimulationBase simulation(has_feature(1) || has_twist ? 2 : 3, options);
+  const Field state = simulation.add_field("state", {.halo_width = 1, .corner_ghosts = !has_twist && has_feature(2)});
+  simulation.set_initializer(create_profile_kernel(
+      state, [](const Point& point) { return 2 + std::sin(2 * std::numbers::pi * (point[0] + point[1])); }));
+  simulation.set_refinement_criterion(create_random_criterion(seed));
+  ImplicitProblem problem{.state = state,
+                          .time = simulation.add_scalar("time"),
+                          .dt = simulation.add_scalar("dt", 0.02),
+                          .relative_tolerance = 1e-2};
+  problem.implicit_rate = [&](Field input, Field output) { add_transport(simulation, input, output, -1, 0.3, 0); };
+  if (has_feature(3))
+    problem.explicit_rate = [&](Field input, Field output) { add_transport(simulation, input, output, -1, 0, 1); };
+  if (has_feature(4)) {
+    problem.precondition = [&](Field input, Field output, Scalar factor) {
+      const Operand b([=](const GlobalState& globals) { return 0.3 * globals.get_scalar(factor); });
+      simulation.add_elliptic_solve("lines", {.solution = output, .source = input, .a = 1.0, .b = {b}, .axes = {0}});
+    };
+  }
+  const auto add_step = [&] { simulation.add_implicit_step("advance", problem); };
+  if (has_feature(5)) {
+    simulation.add_retry(add_step, [](Control& control) { return control.get_attempt() == 0; });
+  } else {
+    simulation.add_do_while(add_step, [](Control& control) { return control.get_iteration() < 2; });
+  }
+  return simulation;
+}
+
+TEST(ImplicitStep, MatchesTheReferenceUnderStealingAndFaultsInRandomPrograms) {
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    const SimulationBase simulation = create_random_program(seed);
+    const StepSnapshot step = run_simulation(simulation, 2, seed == 0).back();
+    EXPECT_THAT(list_field_values(step, {0}), testing::Each(testing::DoubleNear(2, 0.9)));
+    const ExpectedRun expected = compute_expected_run(simulation, {3}, 1);
+    SimulationOptions options;
+    options.cluster.node_count = 5;
+    options.faults = {3, {parse_fault_name("kill"), parse_fault_name("power-loss")}};
+    options.cluster.simulator.seed = seed;
+    options.cluster.machine.worker_count = 2;
+    options.cluster.node.control.settings.final_step = {3};
+    if (seed % 2 == 0) options.cluster.node.policy = "shuffle";
+    SimulationRun run(simulation, options);
+    run.add_checkers(expected);
+    run.start();
+    EXPECT_NO_THROW(run.run_until_finished());
+  }
+}
+
+}  // namespace
+}  // namespace nudge::mesh

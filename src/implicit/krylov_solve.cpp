@@ -1,0 +1,110 @@
+// add_krylov_solve: cycles of GMRES, each of which starts from the true residual.
+#include <cmath>
+
+#include "implicit/iterative_method.h"
+
+namespace nudge::mesh {
+namespace {
+
+class KrylovSolve final : public IterativeMethod {
+ public:
+  KrylovSolve(const Program& program, std::string name, const KrylovProblem& problem)
+      : program_(program),
+        name_(std::move(name)),
+        source_(problem.source),
+        tolerance_(problem.tolerance),
+        max_iteration_count_(problem.max_iteration_count) {
+    check_positive(name_, "tolerance", tolerance_);
+    check_range(name_, "max_iteration_count", problem.max_iteration_count, 1, std::numeric_limits<int>::max());
+  }
+
+  [[nodiscard]] int count_vectors() const override { return kSourceVector + 1; }
+  [[nodiscard]] std::size_t get_state_bytes() const override { return sizeof(State); }
+
+  [[nodiscard]] Request start_method(Workspace& workspace, const TaskContext& task,
+                                     const GlobalState& /*globals*/) const override {
+    const InputView source = view_field(program_.fields[source_.index], task.read_block(get_current_block(source_)));
+    std::copy_n(source.origin, workspace.vector_size, workspace.get_vector(kSourceVector).begin());
+    std::ranges::fill(workspace.get_vector(kScaleVector), 1.0);
+    return Request::kApplyOperator;
+  }
+
+  [[nodiscard]] std::vector<double> measure_values(Workspace& workspace,
+                                                   std::span<const double> values) const override {
+    std::ranges::copy(values, workspace.get_vector(kOperatorValue).begin());
+    std::ranges::transform(workspace.get_vector(kSourceVector), values, workspace.get_vector(kResidualVector).begin(),
+                           std::minus());
+    std::vector<double> squares;
+    for (const int vector : std::array<int, 3>{kResidualVector, kSourceVector, kIterateVector})
+      squares.push_back(compute_inner_product(workspace.get_vector(vector), workspace.get_vector(vector)));
+    return squares;
+  }
+
+  [[nodiscard]] Request apply_sums(Workspace& workspace, std::span<const double> sums) const override {
+    const double residual_norm = std::sqrt(sums[0]);
+    if (residual_norm == 0) return Request::kFinish;
+    double& reference_norm = workspace.get_state<State>().reference_norm;
+    if (reference_norm == 0) reference_norm = sums[1] > 0 ? std::sqrt(sums[1]) : residual_norm;
+    workspace.control.residuals.add_norm(residual_norm / reference_norm);
+    if (!std::isfinite(residual_norm)) throw_non_finite_error(workspace);
+    if (residual_norm <= tolerance_ * reference_norm) return Request::kFinish;
+    if (workspace.control.krylov_iteration_count >= max_iteration_count_) {
+      throw Error(fmt::format(
+          "'{}' has not reached its tolerance of {} in {} iterations. Its relative residuals at the last restarts were "
+          "{}. "
+          "Improve the preconditioner, or raise restart_length, max_iteration_count or tolerance",
+          name_, tolerance_, workspace.control.krylov_iteration_count, workspace.control.residuals.format_norms()));
+    }
+    // The operator is affine, so a long step has no truncation error, and it outweighs the rounding of the iterate.
+    const double perturbation = 0x1p20 * std::max(residual_norm, std::sqrt(sums[2]));
+    return workspace.start_cycle({0, 1, perturbation}, residual_norm, 0.9 * tolerance_ * reference_norm);
+  }
+
+  [[nodiscard]] Request apply_update(Workspace& workspace) const override {
+    if (std::isnan(workspace.control.gmres.residual_norm)) throw_non_finite_error(workspace);
+    const std::span<double> iterate = workspace.get_vector(kIterateVector);
+    std::ranges::transform(iterate, workspace.get_vector(kUpdateVector), iterate.begin(), std::plus());
+    return Request::kApplyOperator;
+  }
+
+  [[nodiscard]] std::vector<double> list_counts(const Workspace& workspace) const override {
+    return {static_cast<double>(workspace.control.krylov_iteration_count)};
+  }
+
+ private:
+  static constexpr int kSourceVector = kFirstOwnVector;
+
+  struct State {
+    double reference_norm;
+  };
+
+  [[noreturn]] void throw_non_finite_error(const Workspace& workspace) const {
+    throw Error(
+        fmt::format("the source, operator or preconditioner of '{}' gave a value that is not finite after {} "
+                    "iterations. Its relative "
+                    "residuals were {}",
+                    name_, workspace.control.krylov_iteration_count, workspace.control.residuals.format_norms()));
+  }
+
+  const Program& program_;
+  std::string name_;
+  Field source_;
+  double tolerance_;
+  std::uint64_t max_iteration_count_;
+};
+
+}  // namespace
+
+void SimulationBase::add_krylov_solve(const std::string& name, const KrylovProblem& problem) {
+  add_iteration_loop(*this, *program_,
+                     {.name = name,
+                      .unknown = problem.solution,
+                      .sources = {problem.source},
+                      .apply_operator = problem.apply_operator,
+                      .precondition = problem.precondition,
+                      .restart_length = problem.restart_length,
+                      .counts = problem.iteration_count},
+                     std::make_unique<KrylovSolve>(*program_, name, problem));
+}
+
+}  // namespace nudge::mesh
