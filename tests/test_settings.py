@@ -25,7 +25,7 @@ def test_resume_keeps_settings_that_it_does_not_name(data_directory, tmp_path):
     run_to_step(data_directory, 8, "--keep-last", 2, "--keep-every", 4, "--commit-interval", 2, "--policy", "none",
                 "--archive", archive)
     expected = {"steps": 16, "keep_last": 3, "keep_every": 4, "commit_interval": 2, "policy": "none",
-                "archive": str(archive), "audit_fraction": 0}
+                "archive": str(archive), "archive_interval": None, "audit_fraction": 0}
     run_to_step(data_directory, 16, "--keep-last", 3)
     assert get_status("--data-dir", data_directory)["settings"] == expected
     assert get_status("--archive", archive)["settings"] == expected

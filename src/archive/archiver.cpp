@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/stored_settings.h"
 #include "storage/join.h"
 
 namespace nudge {
@@ -53,7 +54,10 @@ Archiver::Archiver(StorageContext& context, const ReplicaStore& store, const Arc
       }) {}
 
 void Archiver::on_view() {
-  if (first_epoch_ == Epoch{}) first_epoch_ = context_.view->get_epoch();
+  if (first_epoch_ == Epoch{}) {
+    first_epoch_ = context_.view->get_epoch();
+    last_keep_time_ = context_.platform.clock.get_time();
+  }
   mounts_.on_view();
   consumers_.on_view();
   probe_timer_.cancel();
@@ -91,6 +95,7 @@ void Archiver::amend_retention(RetentionState& state) {
   progress_.released_step = std::min(progress_.released_step, state.horizon);
   state.archived = std::max(state.archived, progress_.released_step);
   if (progress_.end_time) state.end_steps.insert(context_.committed_step.value);
+  if (progress_.timed_step != Step{}) state.end_steps.insert(progress_.timed_step.value);
   state.end_steps.erase(state.end_steps.begin(), state.end_steps.upper_bound(state.archived.value));
 }
 
@@ -125,7 +130,7 @@ void Archiver::start_next_job() {
   consumers_.follow_log();
   if (!context_.is_root() || context_.archive == nullptr || progress_.is_busy) return;
   if (context_.has_run_ended() && !progress_.end_time) note_end_of_run();
-  if (progress_.awaits_retry) return;
+  if (progress_.awaits_retry || keep_step_by_time()) return;
   Step& scanned_step = progress_.scanned_step;
   while (scanned_step < context_.committed_step && !is_kept(scanned_step + 1)) ++scanned_step.value;
 
@@ -154,6 +159,41 @@ void Archiver::start_next_job() {
     publish_state();
   }
   progress_.is_busy = false;
+}
+
+bool Archiver::keep_step_by_time() {
+  const RetentionState& retention = context_.retention.get_logged_state();
+  // The holders would refuse to read the step if later commits passed it before that entry.
+  if (progress_.timed_step > retention.archived && !retention.end_steps.contains(progress_.timed_step.value))
+    return true;
+  progress_.timed_step = {};
+  const double interval_s = parse_archive_interval_s(
+      get_setting(context_.control.get_variables(), std::string(kSettingVariablePrefix) + kArchiveIntervalSetting));
+  const TimePoint now = context_.platform.clock.get_time();
+  if (interval_s == 0 || progress_.end_time || now - last_keep_time_ < from_seconds(interval_s)) return false;
+  // A slow or failing archive must not make more steps stay on the nodes, whose directories may be in RAM.
+  const Step unreleased_step = state_.kept_steps.find_successor(progress_.released_step);
+  const bool has_backlog =
+      !progress_.unchecked_steps.empty() || !progress_.incomplete_steps.empty() ||
+      (unreleased_step != Step{} && unreleased_step <= context_.retention.get_target_state().horizon);
+  const Step step = context_.committed_step;
+  if (has_backlog || step <= std::max(progress_.scanned_step, retention.archived) || !context_.retention.is_saved(step))
+    return false;
+  progress_.timed_step = step;
+  last_keep_time_ = now;
+  on_retention_change_();
+  return true;
+}
+
+std::optional<std::string> Archiver::describe_unarchived_work() const {
+  const Step step = context_.archive == nullptr ? Step{} : state_.kept_steps.find_floor(state_.stored_step);
+  if (step >= context_.committed_step) return std::nullopt;
+  if (step == Step{}) {
+    return fmt::format("all {} committed steps, because {}", context_.committed_step,
+                       context_.archive == nullptr ? "the run has no --archive" : "the archive has no step yet");
+  }
+  return fmt::format("the {} steps after step {}, the newest in the archive",
+                     context_.committed_step.value - step.value, step);
 }
 
 bool Archiver::has_final_audit_timed_out() const {
@@ -197,6 +237,8 @@ void Archiver::select_kept_steps() {
                            if (commit.step > context_.committed_step || !is_kept(commit.step)) continue;
                            state_.kept_steps.append_step(commit.step);
                            state_.completed_epoch = {};
+                           if (commit.step == context_.committed_step)
+                             last_keep_time_ = context_.platform.clock.get_time();
                            if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
                          }
                          progress_.selection_times.emplace(progress_.scanned_step, context_.platform.clock.get_time());

@@ -28,7 +28,8 @@ class Archiver {
   void on_view();
   /// After a commit or a status change.
   void start_next_job();
-  /// Adds the released steps, and the step at which this invocation has ended, to the state that the root logs.
+  /// Adds to the state that the root logs: the released steps, the step that --archive-interval keeps, and the step at
+  /// which this invocation has ended.
   void amend_retention(RetentionState& state);
   /// Once the run has ended, failed jobs are repeated at least until `deadline`.
   void set_retry_deadline(TimePoint deadline) { retry_deadline_ = deadline; }
@@ -36,6 +37,8 @@ class Archiver {
   void set_time_limit(TimePoint time_limit) { time_limit_ = time_limit; }
   /// On any member, after the end of the run: true if the archive no longer needs this node.
   [[nodiscard]] bool is_settled() const;
+  /// On the root: says which committed steps exist only in the data directories. Nothing if there are none.
+  [[nodiscard]] std::optional<std::string> describe_unarchived_work() const;
 
  private:
   /// What the root knows within one epoch.
@@ -52,8 +55,9 @@ class Archiver {
     std::map<Step, TimePoint> selection_times;
     /// Steps whose records the members lack, with the error. They are tried again after the next probe.
     std::map<Step, std::string> incomplete_steps;
-    Step current_step;                  ///< Of the last store_step.
-    Step damaged_step;                  ///< The last one whose release has found a defect.
+    Step timed_step;    ///< The last one that --archive-interval has kept. No job starts until that is logged.
+    Step current_step;  ///< Of the last store_step.
+    Step damaged_step;  ///< The last one whose release has found a defect.
     bool is_release_suspended = false;  ///< Until the next probe, so that a faulty archive causes no busy loop.
     std::set<Step> lost_steps;
     Step audited_step;                   ///< The audit continues below it, and wraps around.
@@ -80,6 +84,8 @@ class Archiver {
   void finish_final_audit();
   void complete_archive();
 
+  /// Returns true while the log lacks a step that --archive-interval keeps.
+  [[nodiscard]] bool keep_step_by_time();
   [[nodiscard]] Step select_unchecked_step() const;
   void note_end_of_run();
   void audit_step(Step step, const std::function<void(bool is_present)>& callback);
@@ -111,7 +117,8 @@ class Archiver {
   ClusterSource source_;
   ArchiveWriter writer_;
   ConsumerArchiver consumers_{context_, timeouts_, mounts_};
-  Epoch first_epoch_;  ///< Of this incarnation.
+  Epoch first_epoch_;         ///< Of this incarnation.
+  TimePoint last_keep_time_;  ///< When this root last kept its newest step, or else the time of the first view.
   TimePoint retry_deadline_;
   TimePoint time_limit_ = TimePoint::max();
   std::vector<std::string> logged_prefixes_;  ///< Of the warnings that were logged at `warning_time_`.

@@ -171,6 +171,11 @@ void add_run_options(CLI::App& command, RunOptions& options) {
         if (!error.empty()) throw CLI::ValidationError(error);
       });
   command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
+  command
+      .add_option("--archive-interval", options.archive_interval_s,
+                  "Also archive the newest step once in this many s, m, h or d")
+      ->transform(convert_to_seconds)
+      ->check(require_number(0.1, 1e9));
   command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
       ->check(require_number(0, 1));
   command

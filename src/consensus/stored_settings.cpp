@@ -41,6 +41,13 @@ std::string get_setting(const SettingMap& settings, const std::string& name) {
   return found == settings.end() ? "" : found->second;
 }
 
+double parse_archive_interval_s(const std::string& value) {
+  double interval_s = 0;
+  if (!value.empty() && !absl::SimpleAtod(value, &interval_s))
+    throw_error("the setting --{} {} is not a number", kArchiveIntervalSetting, value);
+  return interval_s;
+}
+
 RunSettings apply_settings(RunSettings settings, const SettingMap& values) {
   if (const std::uint64_t step_count = parse_count_setting(values, kStepsSetting)) settings.final_step = {step_count};
   if (const std::uint64_t interval = parse_count_setting(values, kCommitIntervalSetting))

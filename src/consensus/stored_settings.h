@@ -16,6 +16,8 @@ inline constexpr const char* kCommitIntervalSetting = "commit-interval";
 inline constexpr const char* kKeepLastSetting = "keep-last";
 inline constexpr const char* kKeepEverySetting = "keep-every";
 inline constexpr const char* kArchiveSetting = "archive";
+/// In seconds.
+inline constexpr const char* kArchiveIntervalSetting = "archive-interval";
 inline constexpr const char* kPolicySetting = "policy";
 inline constexpr const char* kAuditFractionSetting = "audit-fraction";
 /// Sorted names, separated by commas. It is not stored: the run stores the position of each consumer instead.
@@ -37,6 +39,9 @@ struct SettingsRequest {
 
 /// Empty if the option is off.
 [[nodiscard]] std::string get_setting(const SettingMap& settings, const std::string& name);
+
+/// Zero if `value` is empty. Throws Error if it is not a number.
+[[nodiscard]] double parse_archive_interval_s(const std::string& value);
 
 /// Returns `settings` with the entries of `values` applied. Throws Error if one of them is not a number.
 [[nodiscard]] RunSettings apply_settings(RunSettings settings, const SettingMap& values);

@@ -6,8 +6,10 @@
 
 #include "graph/patch_state.h"
 #include "invocation/setting_options.h"
+#include "platform/file_system_info.h"
 #include "platform/linux_process.h"
 #include "platform/memory_limit.h"
+#include "storage/segment_format.h"
 
 namespace nudge {
 namespace {
@@ -27,13 +29,27 @@ void check_input_file(const WorkloadOptions& options) {
     throw_error("the input file {} is empty", options.path.string());
 }
 
+bool is_in_memory(const std::filesystem::path& directory) {
+  std::filesystem::path path = std::filesystem::absolute(directory);
+  for (std::error_code error; path.has_relative_path() && !std::filesystem::exists(path, error);)
+    path = path.parent_path();
+  return identify_file_system(path).is_in_memory;
+}
+
 }  // namespace
 
-void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count, std::uint64_t allocated_mib) {
+void apply_default_memory_budget(RunOptions& options, const std::filesystem::path& data_directory,
+                                 std::uint64_t local_node_count, std::uint64_t allocated_mib) {
   if (options.memory_budget_mib > 0) return;
   const std::uint64_t memory_mib = std::min(allocated_mib, get_memory_limit_bytes() >> 20U);
   // Retained records, snapshots and buffers come on top of the patches, so most memory is left to them.
-  options.memory_budget_mib = std::max<std::uint64_t>(1, memory_mib / 3 / local_node_count);
+  double bytes_per_patch_byte = 3;
+  // Beyond --keep-last, a disk has the rest of a segment of dropped steps, and the uncommitted ones.
+  constexpr double kExtraStoredStepCount = 4;
+  if (is_in_memory(data_directory))
+    bytes_per_patch_byte += kReplicaCount * (static_cast<double>(options.keep_last) + kExtraStoredStepCount);
+  options.memory_budget_mib = std::max<std::uint64_t>(
+      1, static_cast<std::uint64_t>(static_cast<double>(memory_mib) / bytes_per_patch_byte) / local_node_count);
 }
 
 Buffer encode_shared_options(RunOptions options) {
@@ -88,8 +104,12 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
 }
 
 NodeOptions build_node_options(const RunOptions& options, const Workload& workload, const NodeIdentity& identity) {
+  check_archive_interval(options);
   NodeOptions node{.policy = options.policy, .audit_fraction = options.audit_fraction};
   if (options.memory_budget_mib > 0) node.memory_budget_bytes = options.memory_budget_mib << 20U;
+  // The only setting that a simulated node reads from the log. A real one replaces the whole request.
+  if (options.archive_interval_s > 0)
+    node.control.settings_request.assumed[kArchiveIntervalSetting] = fmt::to_string(options.archive_interval_s);
   node.control.expected_node_count = options.node_count;
   node.control.run_identity = identity.run;
   node.control.invocation_identity = identity.invocation;

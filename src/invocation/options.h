@@ -44,6 +44,7 @@ struct RunOptions {
   std::uint64_t keep_last = 0;
   std::uint64_t keep_every = 0;
   std::filesystem::path archive_directory;
+  double archive_interval_s = 0;  ///< Zero is off.
   double audit_fraction = 0;
   std::uint64_t memory_budget_mib = 0;  ///< Zero is no limit.
   SettingsRequest settings;             ///< The members above that the run stores. See setting_options.h.
@@ -63,8 +64,10 @@ struct Workload {
 /// Prints the result of Application::list_warnings.
 void print_application_warnings(const Workload& workload);
 
-/// Without --memory-budget-mib, the `local_node_count` nodes of this host share a third of its memory.
-void apply_default_memory_budget(RunOptions& options, std::uint64_t local_node_count,
+/// Without --memory-budget-mib, the `local_node_count` nodes of this host share a third of its memory, or less if
+/// `data_directory` is in RAM. That need not exist yet.
+void apply_default_memory_budget(RunOptions& options, const std::filesystem::path& data_directory,
+                                 std::uint64_t local_node_count,
                                  std::uint64_t allocated_mib = std::numeric_limits<std::uint64_t>::max());
 
 /// The scale, the cost scale, the node count and the settings, for nodes that join without them.

@@ -26,6 +26,8 @@ void update_options(RunOptions& options) {
   options.keep_last = settings.keep_last;
   options.keep_every = settings.keep_every;
   options.archive_directory = get_setting(values, kArchiveSetting);
+  options.archive_interval_s =
+      options.archive_directory.empty() ? 0 : parse_archive_interval_s(get_setting(values, kArchiveIntervalSetting));
   options.policy = get_setting(values, kPolicySetting);
   if (!absl::SimpleAtod(get_setting(values, kAuditFractionSetting), &options.audit_fraction)) {
     throw_error("the setting --audit-fraction {} is not a number", get_setting(values, kAuditFractionSetting));
@@ -39,6 +41,7 @@ SettingMap format_settings(const RunOptions& options) {
   SettingMap values = read_stored_settings({{}, workload.commit_interval, options.keep_last, options.keep_every}, {});
   values[kStepsSetting] = workload.step_count ? std::to_string(*workload.step_count) : "";
   values[kArchiveSetting] = format_directory_setting(options.archive_directory);
+  values[kArchiveIntervalSetting] = options.archive_interval_s > 0 ? fmt::to_string(options.archive_interval_s) : "";
   values[kPolicySetting] = options.policy;
   values[kAuditFractionSetting] = fmt::to_string(options.audit_fraction);
   return values;
@@ -84,6 +87,13 @@ bool adopt_settings(const SettingsRequest& run, RunOptions& options) {
   update_options(options);
   return options.policy != former.policy || options.audit_fraction != former.audit_fraction ||
          options.archive_directory != former.archive_directory;
+}
+
+void check_archive_interval(const RunOptions& options) {
+  const bool is_given =
+      options.archive_interval_s > 0 || !get_setting(options.settings.named, kArchiveIntervalSetting).empty();
+  if (is_given && options.archive_directory.empty())
+    throw_error("--archive-interval needs an archive: give --archive DIR");
 }
 
 std::string describe_uncommitted_period(std::uint64_t keep_every, std::uint64_t commit_interval) {

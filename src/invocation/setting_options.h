@@ -24,6 +24,9 @@ void keep_stored_settings(const std::filesystem::path& directory, RunOptions& op
 /// changes one that a node reads only at its start.
 bool adopt_settings(const SettingsRequest& run, RunOptions& options);
 
+/// Throws Error if the command line has --archive-interval, and the run has no archive.
+void check_archive_interval(const RunOptions& options);
+
 /// Only committed steps are stored, so one of the two must divide the other. Empty if it does.
 [[nodiscard]] std::string describe_uncommitted_period(std::uint64_t keep_every, std::uint64_t commit_interval);
 

@@ -140,7 +140,11 @@ class NodeStorage final : public Storage {
 
   [[nodiscard]] std::optional<Redundancy> get_redundancy() const override {
     std::optional<Redundancy> redundancy = auditor_.get_redundancy();
-    if (redundancy) redundancy->verification_age = scrub_age_aggregator_.get_verification_age();
+    if (!redundancy) return redundancy;
+    redundancy->verification_age = scrub_age_aggregator_.get_verification_age();
+    if (!context_.platform.disk.get_file_system_info().is_in_memory) return redundancy;
+    if (const std::optional<std::string> work = archiver_.describe_unarchived_work())
+      redundancy->warnings.push_back("a loss of all power would now cost " + *work);
     return redundancy;
   }
 

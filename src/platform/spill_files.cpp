@@ -50,6 +50,8 @@ SpillFiles::SpillFiles(const Platform& platform, std::function<void()> on_conges
 
 void SpillFiles::write_file(std::function<BufferChain()> encode_body, std::function<void(File)> on_written) {
   if (has_failed_disk_) return;
+  // A file would take as much memory as it frees, and cost two copies.
+  if (platform_.disk.get_file_system_info().is_in_memory) return;
   const std::optional<File> file = acquire_file();
   if (!file) return warn_of_failed_write("half of the free disk space is used");
   if (unfinished_write_count_++ == 0) stall_timer_.start(kDiskStallTimeout);

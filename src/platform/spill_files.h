@@ -19,7 +19,8 @@ class SpillFiles {
 
   SpillFiles(const Platform& platform, std::function<void()> on_congestion_end);
 
-  /// `encode_body` may run on another thread. After a failure, which is logged, `on_written` is not called.
+  /// `encode_body` may run on another thread. After a failure, which is logged, and if the data directory is in RAM,
+  /// `on_written` is not called.
   void write_file(std::function<BufferChain()> encode_body, std::function<void(File)> on_written);
   /// `on_read` gets nothing if `file` has been released meanwhile.
   void read_file(File file, const std::function<void(const std::optional<Buffer>& body)>& on_read);

@@ -44,7 +44,7 @@ std::vector<std::string> list_file_system_warnings(const View& view, std::vector
   if (!in_memory_ranks.empty()) {
     warnings.push_back(
         fmt::format("the data directories of {} are in RAM (tmpfs or ramfs), so a reboot or power loss erases their "
-                    "copies. Put --data-dir on a local disk",
+                    "copies. Use a local disk, or bound the loss with --archive and --archive-interval",
                     format_member_names(view, in_memory_ranks)));
   }
   if (!sharing_ranks.empty()) {

@@ -85,13 +85,14 @@ ExitCode run_local_cluster(const LocalRunOptions& arguments, const ApplicationFa
   check_archive_is_not_inherited(options);
   prepare_archive_directory(options.run.archive_directory, options.directory);
   keep_stored_settings(options.run.archive_directory, options.run);
+  check_archive_interval(options.run);
   prepare_run_source(options.directory, options.run, create_application);
   const Workload workload = load_or_resume_workload(options.directory, options.run, create_application);
   const bool is_copied = !is_original_directory(options.directory);
   const std::filesystem::path secret_file =
       prepare_run_secret(options.directory, StoredCluster({options.directory}).has_run());
   claim_if_archive_is_stored(options);
-  apply_default_memory_budget(options.run, options.run.node_count);
+  apply_default_memory_budget(options.run, options.directory, options.run.node_count);
   raise_descriptor_limit();
   if (options.run.settings.is_resume)
     print_to_stderr("settings: {}\n", format_settings_text(format_settings(options.run)));

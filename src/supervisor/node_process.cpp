@@ -353,7 +353,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
     if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");
     apply_slurm_environment(config);
   }
-  apply_default_memory_budget(config.run, 1);
+  apply_default_memory_budget(config.run, config.data_directory, 1);
   warn_if_cores_are_shared(config);
   if (!state.is_reexecuted) check_original_is_not_running(config, secret);
   check_source_is_separate(config.run, config.data_directory);

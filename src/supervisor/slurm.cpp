@@ -160,7 +160,7 @@ std::optional<std::string> find_job_stop_reason() {
 void apply_slurm_environment(NodeConfig& config) {
   const std::vector<std::uint64_t> task_counts = list_task_counts();
   set_slurm_addresses(config, task_counts);
-  apply_default_memory_budget(config.run, task_counts.at(get_number_or_zero("SLURM_NODEID")),
+  apply_default_memory_budget(config.run, config.data_directory, task_counts.at(get_number_or_zero("SLURM_NODEID")),
                               get_allocated_memory_mib());
 
   const std::string task_name = get_task_name();

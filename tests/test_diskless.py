@@ -1,0 +1,106 @@
+"""Hosts whose data directories are in RAM, and whose archive is written by the clock."""
+
+import json
+import re
+import shutil
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, SMALL_WORKLOAD, LocalCluster, ProcessGroup,
+                             compute_reference, export_reference, export_step, get_status, run_nudge, wait_until)
+
+
+@pytest.fixture
+def memory_directory(processes: ProcessGroup) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+        processes.close()
+
+
+def list_archived_steps(archive: Path) -> list[int]:
+    return sorted(int(path.stem.removeprefix("step-")) for path in archive.glob("*.manifest"))
+
+
+def wait_for_archived_step_after(archive: Path, step: int) -> None:
+    wait_until(lambda: max(list_archived_steps(archive), default=0) > step, f"a step after {step} is archived")
+
+
+def test_campaign_survives_two_host_losses_and_a_loss_of_all_power(processes: ProcessGroup, memory_directory: Path,
+                                                                   tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    directory = memory_directory / "first-job"
+    cluster = LocalCluster(processes, directory, SMALL_WORKLOAD, 5, "--scale", 3, "--steps", ENDLESS_STEP_COUNT,
+                           "--keep-last", 2, "--archive", archive, "--archive-interval", 0.5)
+    wait_for_archived_step_after(archive, 0)
+    coordinator_index = cluster.find_coordinator()
+    lost_indexes = [coordinator_index, (coordinator_index + 1) % 5]
+    for index in lost_indexes:
+        cluster.kill_nodes(index)
+        shutil.rmtree(directory / f"n{index:02}")
+        wait_for_archived_step_after(archive, cluster.wait_for_status(state="running")["committed_step"] + 10)
+
+    def find_loss_warning() -> re.Match[str] | None:
+        warnings = "\n".join(cluster.get_status()["warnings"])
+        return re.search(r"a loss of all power would now cost the \d+ steps after step (\d+), the newest", warnings)
+
+    promised_step = int(wait_until(find_loss_warning, "status names the cost of a power loss")[1])
+    cluster.run.process.kill()
+    cluster.kill_nodes(*(index for index in range(5) if index not in lost_indexes))
+    shutil.rmtree(directory)
+
+    archived_steps = list_archived_steps(archive)
+    assert promised_step in archived_steps
+    last_step = archived_steps[-1] + 5
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 4, "--scale", 3, "--steps", last_step, "--archive", archive,
+              "--data-dir", memory_directory / "second-job")
+    assert get_status("--archive", archive)["settings"]["archive_interval"] == 0.5
+    digest_lines = run_nudge("watch", "--archive", archive).stdout.splitlines()
+    assert digest_lines == compute_reference(SMALL_WORKLOAD, 3, last_step)
+    run_nudge("verify", "--archive", archive)
+    assert export_step(promised_step, tmp_path / "archived.raw", "--archive", archive) == export_reference(
+        SMALL_WORKLOAD, 3, promised_step, tmp_path / "reference.raw")
+
+
+@pytest.mark.parametrize("command", ["run", "simulate"])
+def test_archive_interval_needs_an_archive(command: str, tmp_path: Path) -> None:
+    location = ["--data-dir", tmp_path / "data"] if command == "run" else []
+    result = run_nudge(command, SMALL_WORKLOAD, "--nodes", 3, "--archive-interval", "10m", *location, expected_code=1)
+    assert "--archive-interval needs an archive: give --archive DIR" in result.stderr
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_archive_interval_keeps_the_promises_under_simulated_faults(seed: int, tmp_path: Path) -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 7, "--steps", 60, "--keep-last", 1, "--archive", tmp_path,
+                       "--archive-interval", 0.1, "--faults", "--seed", seed, "--verbose")
+    assert set(re.findall(r"archived step (\d+)", result.stderr)) > {"60"}
+
+
+def test_default_memory_budget_counts_directories_in_ram(processes: ProcessGroup, memory_directory: Path) -> None:
+    budgets_mib = []
+    for keep_last in [1, 7]:
+        cluster = LocalCluster(processes, memory_directory / str(keep_last), SMALL_WORKLOAD, 3, "--steps", 1,
+                               "--keep-last", keep_last)
+        argv = cluster.nodes[0]["argv"]
+        budgets_mib.append(int(argv[argv.index("--memory-budget-mib") + 1]))
+        cluster.run.wait_for_exit()
+    assert budgets_mib[0] // 2 == budgets_mib[1]
+
+
+def test_nothing_spills_to_a_directory_in_ram(processes: ProcessGroup, memory_directory: Path, tmp_path: Path) -> None:
+    """The last patch falls 60 MiB of messages behind."""
+    path = tmp_path / "input.txt"
+    path.write_text("step_count 2\nround_count 500\nmessage_bytes 65536\nlast_task_us 1000\n")
+    run = processes.start_process(BINARY_DIRECTORY / "chain_application", "run", path, "--scale", 1, "--nodes", 3,
+                                  "--commit-interval", 256, "--policy", "none", "--data-dir", memory_directory / "data",
+                                  "--report", tmp_path / "report.json")
+
+    def has_ended() -> bool:
+        assert not list(memory_directory.glob("data/*/messages-*"))
+        return run.process.poll() is not None
+
+    wait_until(has_ended, "the run has ended")
+    run.wait_for_exit()
+    assert json.loads((tmp_path / "report.json").read_text())["steps_committed"] == 2
