@@ -34,6 +34,7 @@ multiple_hosts_timeout_s=600
 # A restarted run that has no quorum by then is stopped, so that the next job resumes it on other hosts.
 quorum_timeout_s=120
 min_node_count=3
+max_worker_count=32
 
 # Prints 0 for an archive without a step, and fails if the archive is unreadable.
 get_archived_step() {
@@ -67,13 +68,31 @@ expand_counts() {
   done
 }
 
+# Prints the number of this host's NUMA domains if a task of $1 CPUs would get all its cores, and otherwise 1.
+count_memory_domains() {
+  local cores
+  cores=$(lscpu --parse=NODE,CORE | grep --invert-match '^#' | sort --unique)
+  if (($1 < $(wc --lines <<<"$cores"))); then echo 1; else cut --delimiter=, --fields=1 <<<"$cores" | uniq | wc --lines; fi
+}
+
+# For $1 CPUs in $2 NUMA domains: as many nodes in each domain as keep them within max_worker_count.
+count_nodes_per_host() { echo $(($2 * (($1 / $2 + max_worker_count - 1) / max_worker_count))); }
+
+binding_options=()
 # The hosts of the current srun, one per line.
 step_hosts=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # Unless sbatch was given a task count, srun would start as many tasks as happen to fit the allocated hosts.
 if [[ -z ${SLURM_NTASKS:-} && -z ${SLURM_NTASKS_PER_NODE:-} ]]; then
-  tasks_per_host="1(x$SLURM_JOB_NUM_NODES)"
   cpus_per_task=${SLURM_CPUS_PER_TASK:-$(expand_counts "$SLURM_JOB_CPUS_PER_NODE" | sort --numeric-sort | sed -n 1p)}
-  layout_options=(--ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1)
+  domain_count=$(count_memory_domains "$cpus_per_task")
+  nodes_per_host=$(count_nodes_per_host "$cpus_per_task" "$domain_count")
+  cpus_per_task=$((cpus_per_task / nodes_per_host))
+  tasks_per_host="$nodes_per_host(x$SLURM_JOB_NUM_NODES)"
+  layout_options=(--ntasks="$((nodes_per_host * SLURM_JOB_NUM_NODES))" --ntasks-per-node="$nodes_per_host")
+  if ((domain_count > 1)); then
+    layout_options+=(--distribution=block:block)
+    binding_options=(--cpu-bind=cores --mem-bind=local)
+  fi
 else
   tasks_per_host=$SLURM_TASKS_PER_NODE
   cpus_per_task=${SLURM_CPUS_PER_TASK:-1}
@@ -173,7 +192,8 @@ has_live_node() {
   local file status result=1
   while read -r file; do
     status=$(cat "${file%cmdline}status" 2>/dev/null) || continue
-    [[ $status == $'Name:\tsrun\n'* || $status == *$'\nState:\t'[Tt]* ]] || is_node_hung "${file//[^0-9]/}" "$status" || result=0
+    [[ $status == $'Name:\tsrun\n'* || $status == $'Name:\tnudge-watchdog\n'* || $status == *$'\nState:\t'[Tt]* ]] ||
+      is_node_hung "${file//[^0-9]/}" "$status" || result=0
   done < <(grep --files-with-matches --no-messages --null-data --line-regexp --fixed-strings \
     -e "$data_directory" /proc/[0-9]*/cmdline)
   return "$result"
@@ -368,8 +388,8 @@ run_nodes() {
   monitor_pid=$!
   # A stop signal must not kill a node before it has installed its handler.
   srun "${survival_options[@]}" --job-name=nodes --task-epilog="$control_directory/epilog" "${layout_options[@]}" \
-    --cpus-per-task="$cpus_per_task" bash -c 'trap "" USR1 INT TERM && exec "$@"' bash \
-    "$program" node "${node_arguments[@]}" --default-scale "$default_scale" \
+    "${binding_options[@]}" --cpus-per-task="$cpus_per_task" bash -c 'trap "" USR1 INT TERM && exec "$@"' bash \
+    "$program" node "${node_arguments[@]}" --restart --default-scale "$default_scale" \
     --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" &
   srun_pid=$!
   cancel_remaining_tasks "$srun_pid" &
@@ -516,6 +536,7 @@ restart_count=0 retry_count=0 archive_attempt_count=0 disk_step=$first_step
 if ((${SLURM_RESTART_COUNT:-0} > 0)); then archive_former_job || true; fi
 run_nodes_until_end
 kill_steps stop-signal
+expired_pause_files=$(find "$job_directory" -name heartbeat-expired) || true
 # The epilog of a cancelled task may still create files.
 rm -rf "$job_directory" || true
 
@@ -524,6 +545,10 @@ rm -rf "$job_directory" || true
 last_step=$(wait_for_archived_step) || last_step=0
 if ((exit_code != 0 && last_step > first_step)); then
   echo "archived step $last_step; requeueing job $SLURM_JOB_ID" >&2
+  scontrol requeue "$SLURM_JOB_ID"
+elif ((exit_code != 0)) && [[ -n $expired_pause_files ]] && mkdir "${job_directory%/*}/paused-$SLURM_JOB_ID-$last_step" 2>/dev/null; then
+  # Other hosts may end the pause. A second one at the same step has another cause.
+  echo "the run stayed paused after step $last_step; requeueing job $SLURM_JOB_ID" >&2
   scontrol requeue "$SLURM_JOB_ID"
 fi
 exit "$exit_code"

@@ -143,19 +143,36 @@ def test_oom_kill_ends_only_one_node(four_hosts: SlurmCluster, tmp_path: Path) -
         f"h{rank // 2}-{rank % 2}" for rank in range(7)]
 
 
+def is_watchdog(pid: int) -> bool:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/comm").read_text() == "nudge-watchdog\n"
+    return False
+
+
+def find_watched_pid(pid: int) -> int:
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split() if is_watchdog(pid) else []
+    return int(children[0]) if children else pid
+
+
+def signal_node(pid: int, signal_number: int) -> None:
+    """SIGKILL ends the whole task, so that the node is not restarted."""
+    parent_pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+    os.kill(parent_pid if signal_number == signal.SIGKILL and is_watchdog(parent_pid) else pid, signal_number)
+
+
 def list_task_pids(slurm: SlurmCluster, job_id: str) -> dict[int, int]:
-    """Returns the process id of each task of the job's last step with several tasks, by rank."""
+    """Returns the process id of the node of each task of the job's last step with several tasks, by rank."""
     rows = [line.split() for line in slurm.run_command("scontrol", "listpids", job_id).splitlines()[1:]]
     tasks = sorted((int(step), int(rank), int(pid)) for pid, _, step, _, rank in rows if (step + rank).isdigit())
     last_step = max((step for step, rank, _ in tasks if rank > 0), default=None)
-    return {rank: pid for step, rank, pid in tasks if step == last_step}
+    return {rank: find_watched_pid(pid) for step, rank, pid in tasks if step == last_step}
 
 
 def list_node_pids(slurm: SlurmCluster, host_index: int) -> list[int]:
     pids = []
     for pid in slurm.list_host_pids(host_index):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if NUDGE.samefile(f"/proc/{pid}/exe"):
+            if NUDGE.samefile(f"/proc/{pid}/exe") and not is_watchdog(pid):
                 pids.append(pid)
     return pids
 
@@ -191,7 +208,7 @@ def check_stop_requeues_job(slurm: SlurmCluster, directory: Path, node_count: in
 @pytest.mark.parametrize("rank", [0, 4])
 def test_job_with_a_frozen_task_is_requeued(slurm: SlurmCluster, tmp_path: Path, rank: int) -> None:
     start_campaign(slurm, tmp_path, NUDGE, "--ntasks=5")
-    os.kill(list_task_pids(slurm, get_job_id(slurm))[rank], signal.SIGSTOP)
+    signal_node(list_task_pids(slurm, get_job_id(slurm))[rank], signal.SIGSTOP)
     check_stop_requeues_job(slurm, tmp_path, 4)
 
 
@@ -208,7 +225,7 @@ def fail_host(slurm: SlurmCluster, host_index: int) -> None:
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+                signal_node(pid, signal_number)
         if signal_number == signal.SIGSTOP:
             slurm.network.hosts[host_index].run_ip_commands("link set eth0 down")
     slurm.run_command("scontrol", "update", f"NodeName=h{host_index}", "State=DOWN", "Reason=failure")
@@ -324,9 +341,9 @@ def test_requeued_job_archives_the_disks_of_the_former_one(four_hosts: SlurmClus
     for pid in four_hosts.list_host_pids(0):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if b"slurm_script" in Path(f"/proc/{pid}/cmdline").read_bytes():
-                os.kill(pid, signal.SIGSTOP)
+                signal_node(pid, signal.SIGSTOP)
     for host_index in range(4):
-        os.kill(list_node_pids(four_hosts, host_index)[0], signal.SIGKILL)
+        signal_node(list_node_pids(four_hosts, host_index)[0], signal.SIGKILL)
     wait_until(lambda: not any(list_node_pids(four_hosts, index) for index in range(4)), "the nodes are dead")
     campaign.erase_disk(0)
     four_hosts.run_command("scontrol", "requeue", campaign.job_id)
@@ -347,7 +364,7 @@ def test_restarts_without_a_commit_are_bounded(slurm: SlurmCluster, tmp_path: Pa
     campaign = WatchedCampaign(slurm, tmp_path, "--ntasks=3", program=wrapper)
     (tmp_path / "trigger").touch()
     for pid in list_task_pids(slurm, campaign.job_id).values():
-        os.kill(pid, signal.SIGKILL)
+        signal_node(pid, signal.SIGKILL)
     campaign.check_archive_has_all_commits()
     assert "no step was committed in 3 restarts" in campaign.read_log()
 
@@ -400,7 +417,7 @@ def pause_campaign(slurm: SlurmCluster, directory: Path, signal_number: int) -> 
     """Starts a job of 3 tasks, sends `signal_number` to the first, and returns the job's id."""
     start_campaign(slurm, directory, NUDGE, "--ntasks=3")
     job_id = get_job_id(slurm)
-    os.kill(list_task_pids(slurm, job_id)[0], signal_number)
+    signal_node(list_task_pids(slurm, job_id)[0], signal_number)
     wait_until(lambda: query_third_node(slurm, directory, job_id)["state"] == "paused", "the run is paused")
     return job_id
 
@@ -441,7 +458,7 @@ def test_stop_of_an_isolated_node_does_not_end_the_job(four_hosts: SlurmCluster,
         run_program(*isolated_client, "stop", *isolated_location, expected_code=75)
     else:
         for pid in node_pids:
-            os.kill(pid, signal.SIGUSR1)
+            signal_node(pid, signal.SIGUSR1)
     wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in node_pids), "the node has exited")
     # srun needs h3 to exit.
     host.run_ip_commands("route flush type blackhole")
@@ -454,11 +471,11 @@ def stop_fourth_node_alone(slurm: SlurmCluster, directory: Path, program: Path) 
     job_id = get_job_id(slurm)
     pids = list_task_pids(slurm, job_id)
     for rank in range(3):
-        os.kill(pids[rank], signal.SIGSTOP)
+        signal_node(pids[rank], signal.SIGSTOP)
     data_directory = directory / f"scratch/nudge-{job_id}-0/localhost-3"
     # A paused node forwards no stop that the others could read later.
     wait_until(lambda: get_status("--data-dir", data_directory)["state"] == "paused", "the fourth node is paused")
-    os.kill(pids[3], signal.SIGUSR1)
+    signal_node(pids[3], signal.SIGUSR1)
     wait_until((directory / f"job-{job_id}-0" / "acknowledged").exists, "the fourth node has reported the end")
     return job_id, [pids[rank] for rank in range(3)]
 
@@ -473,7 +490,7 @@ def check_nodes_archive_before_requeue(slurm: SlurmCluster, directory: Path, job
 def test_script_lets_the_remaining_nodes_archive(slurm: SlurmCluster, tmp_path: Path) -> None:
     job_id, pids = stop_fourth_node_alone(slurm, tmp_path, NUDGE)
     for pid in pids:
-        os.kill(pid, signal.SIGCONT)
+        signal_node(pid, signal.SIGCONT)
     check_nodes_archive_before_requeue(slurm, tmp_path, job_id)
 
 
@@ -503,7 +520,7 @@ def test_job_with_a_failed_host_is_restarted_after_all_nodes_die(four_hosts: Slu
     fail_host(four_hosts, 2)
     pids = list_node_pids(four_hosts, 1) + list_node_pids(four_hosts, 0)
     for index, expected_hosts in enumerate([[], ["h1"], ["h1"], ["h0", "h1"]]):
-        os.kill(pids[index], signal.SIGKILL)
+        signal_node(pids[index], signal.SIGKILL)
         wait_until(lambda: (tmp_path / "job.log").read_text().count(": Killed") > index, "the task's epilog has ended")
         assert sorted(os.listdir(tmp_path / f"job-{job_id}-0" / "exited-hosts")) == expected_hosts
     wait_until((tmp_path / f"job-{job_id}-0" / "restart-1" / "heartbeat-running").exists, "the 4 nodes run again")
@@ -515,7 +532,7 @@ def test_job_without_its_script_is_requeued_after_all_nodes_die(four_hosts: Slur
     job_id = get_job_id(four_hosts)
     # Slurm marks a host as down minutes after its failure, so the last epilog may end before that.
     for pid in list_node_pids(four_hosts, 1) + list_node_pids(four_hosts, 2):
-        os.kill(pid, signal.SIGKILL)
+        signal_node(pid, signal.SIGKILL)
     wait_until(lambda: (tmp_path / "job.log").read_text().count(": Killed") == 2, "both epilogs have ended")
     fail_host(four_hosts, 0)
     wait_until(lambda: four_hosts.get_job_state(job_id) == "PENDING", "the job is requeued")
@@ -532,7 +549,7 @@ def test_sigterm_during_the_archive_query_of_a_monitor_does_not_cancel_the_job(f
     fail_host(four_hosts, 0)
     (tmp_path / "trigger").mkdir()
     for pid in list_node_pids(four_hosts, 1):
-        os.kill(pid, signal.SIGKILL)
+        signal_node(pid, signal.SIGKILL)
     wait_until(lambda: not (tmp_path / "trigger").exists(), "the monitor of h1 queries the archive")
     four_hosts.run_command("scancel", "--signal=TERM", job_id)
     wait_until(lambda: four_hosts.get_job_state(job_id) in ("PENDING", "CANCELLED"), "the job has ended")
@@ -562,7 +579,7 @@ def test_script_waits_for_live_nodes_without_a_heartbeat(slurm: SlurmCluster, pr
     archive.rename(tmp_path / "unreachable")
     archive.touch()
     for pid in pids:
-        os.kill(pid, signal.SIGCONT)
+        signal_node(pid, signal.SIGCONT)
     check_nodes_survive(pids)
     archive.unlink()
     (tmp_path / "unreachable").rename(archive)
@@ -577,7 +594,7 @@ def test_job_without_its_script_keeps_a_live_node_without_a_heartbeat(
     status_command = NUDGE, "status", "--json", "--data-dir", tmp_path / f"scratch/nudge-{job_id}-0/h1-0"
     wait_until(lambda: json.loads(four_hosts.run_command(*status_command))["state"] == "paused", "h1 is paused")
     four_hosts.network.hosts[1].run_ip_commands(f"route add blackhole {IsolatedNetwork.get_ip_address(2)}")
-    os.kill(list_node_pids(four_hosts, 1)[0], signal.SIGUSR1)
+    signal_node(list_node_pids(four_hosts, 1)[0], signal.SIGUSR1)
     wait_until(lambda: list(tmp_path.glob("scratch/*/h1-0/ended")), "h1-0 has reported the end")
     check_nodes_survive(list_node_pids(four_hosts, 2))
     step = query_third_node(four_hosts, tmp_path, job_id)["committed_step"]
@@ -600,7 +617,7 @@ def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, proce
     assert all("memfd:nudge-link" in Path(f"/proc/{pid}/maps").read_text()
                for pid in list_task_pids(slurm, job_id).values())
 
-    os.kill(list_task_pids(slurm, job_id)[0], signal.SIGKILL)
+    signal_node(list_task_pids(slurm, job_id)[0], signal.SIGKILL)
     watch.wait_for_more_lines(20)
     # This is within the 10 minutes of the script's --signal option. Slurm checks the time limits every 30 s.
     slurm.run_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=9")
@@ -617,3 +634,34 @@ def test_job_survives_killed_rank_and_requeues_itself(slurm: SlurmCluster, proce
     wait_until(lambda: slurm.get_job_state(job_id) in ("COMPLETED", "FAILED"), "the second job has ended")
     assert slurm.get_job_state(job_id) == "COMPLETED", (tmp_path / "job.log").read_text()
     assert run_nudge("watch", *archive).stdout.splitlines() == compute_reference(workload, 5)
+
+
+def test_killed_node_is_restarted_within_its_task(slurm: SlurmCluster, tmp_path: Path) -> None:
+    start_campaign(slurm, tmp_path, NUDGE, "--ntasks=5")
+    job_id = get_job_id(slurm)
+    os.kill(list_task_pids(slurm, job_id)[1], signal.SIGKILL)
+    wait_until(lambda: len(query_third_node(slurm, tmp_path, job_id)["nodes"]) == 4, "the node is evicted")
+    check_stop_requeues_job(slurm, tmp_path, 5)
+    assert "srun exited" not in (tmp_path / "job.log").read_text()
+
+
+def test_job_that_stays_paused_is_requeued(slurm: SlurmCluster, tmp_path: Path) -> None:
+    job_id = submit_campaign(slurm, tmp_path, NUDGE, ["--ntasks=3"], [
+        SMALL_WORKLOAD, "--steps", ENDLESS_STEP_COUNT, "--commit-interval", ENDLESS_STEP_COUNT, "--max-pause", 8])
+    wait_until(lambda: (tmp_path / "job.log").exists() and "running" in (tmp_path / "job.log").read_text(),
+               "the run has started")
+    signal_node(list_task_pids(slurm, job_id)[0], signal.SIGKILL)
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+    assert "the run stayed paused after step 0" in (tmp_path / "job.log").read_text()
+
+
+def test_host_with_over_32_cpus_gets_several_nodes(slurm: SlurmCluster, tmp_path: Path) -> None:
+    script = tmp_path / "campaign.sbatch"
+    script.write_text((REPOSITORY / "scripts/campaign.sbatch").read_text().replace("max_worker_count=32",
+                                                                                   "max_worker_count=2"))
+    slurm.environment["NUDGE_SCRATCH"] = str(tmp_path / "scratch")
+    job_id = slurm.run_command("sbatch", "--parsable", "--nodes=1", "--exclusive", "--time=60",
+                               f"--output={tmp_path}/job.log", script, NUDGE, tmp_path, SMALL_WORKLOAD,
+                               "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2)
+    wait_until(lambda: list(tmp_path.glob("scratch/*/*/*.segment")), "a record is stored")
+    assert [node["worker_count"] for node in query_third_node(slurm, tmp_path, job_id)["nodes"]] == [2] * 4

@@ -25,7 +25,9 @@ struct CampaignOptions {
   bool has_turnover = false;
   bool has_disk_faults = false;
   bool has_paused_stop = false;
+  bool has_lost_records = false;
   bool has_archive = false;
+  std::size_t nodes_per_rack = 0;
 };
 
 struct RunningSeed {
@@ -34,11 +36,13 @@ struct RunningSeed {
 };
 
 int run_seed(const CampaignOptions& options, std::uint64_t seed) {
-  FaultScenario scenario = options.has_turnover      ? generate_turnover_scenario(seed)
-                           : options.has_disk_faults ? generate_disk_fault_scenario(seed)
-                           : options.has_paused_stop ? generate_paused_stop_scenario(seed)
-                                                     : generate_fault_scenario(seed);
+  FaultScenario scenario = options.has_turnover       ? generate_turnover_scenario(seed)
+                           : options.has_disk_faults  ? generate_disk_fault_scenario(seed)
+                           : options.has_paused_stop  ? generate_paused_stop_scenario(seed)
+                           : options.has_lost_records ? generate_lost_records_scenario(seed)
+                                                      : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
+  scenario.simulation.cluster.nodes_per_rack = options.nodes_per_rack;
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
   if (!options.fault_names.empty()) faults.kinds.clear();
@@ -112,6 +116,7 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(nudge::list_fault_names()));
   parser.add_flag("--archive", options.has_archive, "Gives every scenario an archive");
+  parser.add_option("--nodes-per-rack", options.nodes_per_rack, "Puts the hosts of every scenario into racks");
   parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
       ->excludes("--fault-count", "--fault-kinds");
   parser
@@ -120,6 +125,9 @@ int main(int argc, char** argv) {
   parser
       .add_flag("--paused-stop", options.has_paused_stop, "A paused run is stopped, archived under faults and resumed")
       ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults");
+  parser
+      .add_flag("--lost-records", options.has_lost_records, "All copies of a record are lost, and are computed again")
+      ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults", "--paused-stop");
   CLI11_PARSE(parser, argc, argv);
   return options.replay_seed ? nudge::run_seed(options, *options.replay_seed) : nudge::run_campaign(options);
 }

@@ -306,7 +306,6 @@ def test_evicted_node_rejoins_once_its_directory_is_writable(processes: ProcessG
     cluster.wait_until_running()
 
 
-@pytest.mark.xfail(strict=True, reason="only `node` waits for its directory")
 def test_evicted_node_of_run_waits_for_its_directory(processes: ProcessGroup, data_directory: Path) -> None:
     cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 4, "--steps", ENDLESS_STEP_COUNT)
     cluster.wait_for_status(state="running", node_count=4)

@@ -252,6 +252,14 @@ void add_process_options(CLI::App& command, ProcessOptions& options) {
       .add_option("--task-timeout", options.task_timeout_s, "Run a task again elsewhere after this many s, m, h or d")
       ->transform(convert_to_seconds)
       ->check(require_number(1, 1e9));
+  command
+      .add_option("--recompute-after", options.recomputation_delay_s,
+                  "Compute lost steps again after this many s, m, h or d")
+      ->transform(convert_to_seconds)
+      ->check(require_number(0, 1e9));
+  command.add_option("--max-pause", options.max_pause_s, "Stop if the run is paused for this many s, m, h or d")
+      ->transform(convert_to_seconds)
+      ->check(require_number(1, 1e9));
   command.add_option("--wall-time", options.wall_time_s, "Stop in time to exit within this many s, m, h or d")
       ->transform(convert_to_seconds)
       ->check(require_number(0.1, 1e9));

@@ -21,9 +21,13 @@ void bind_options(CLI::App& command, NodeConfig& config) {
   command.add_option("--data-dir", config.data_directory, "This node's own directory")->required();
   command.add_option("--secret-file", config.secret_file, "The cluster's secret")->required();
   command.add_option("--name", config.name, "By default the address");
-  command.add_option("--failure-domain", config.failure_domain, "A rack, for example; by default the host name");
+  command.add_option("--failure-domain", config.failure_domain, "RACK/HOST or HOST; by default the host name");
   command.add_flag("--drain", config.is_draining, "Hand this directory's copies to the other nodes, then exit");
   command.add_flag("--new-run", config.is_new_run, "No directory holds a run, so a majority of --nodes may found one");
+  command.add_flag("--restart", config.restarts_after_death, "Start this node again if its process is killed or hangs");
+  command.add_option("--hang-timeout", config.hang_timeout_s, "Seconds after which --restart kills a hung node")
+      ->check(require_number(2, 1e9))
+      ->needs("--restart");
   command.add_flag("--in-local-cluster", config.is_in_local_cluster)->group("");
   command.add_option("--call-table-descriptor", config.call_table_descriptor)->group("");
   add_process_options(command, config.process);

@@ -160,9 +160,7 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   reply.final_step = std::max(control.get_settings().final_step, reply.status.committed_step);
   const bool uses_disk = stored_run_ && !view_ && !has_ended(reply.status.state);
   reply.run_settings = uses_disk ? stored_run_->settings : control.get_settings();
-  for (const auto& variable : uses_disk ? stored_run_->variables : control.get_variables()) {
-    if (variable.first != kCheckpointVariable) reply.variables.insert(variable);
-  }
+  reply.variables = uses_disk ? stored_run_->variables : control.get_variables();
   reply.consumers = list_consumers(reply.variables);
   reply.archive_warnings = list_archive_warnings(parse_archive_state(reply.variables));
   reply.drained_ids = drained_ids_;

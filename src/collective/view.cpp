@@ -31,6 +31,30 @@ SlotMap create_slot_map(const Roster& roster) {
   return SlotMap(slot_count, {vacant_slots.begin(), vacant_slots.end()});
 }
 
+RackLayout classify_racks(const std::vector<Member>& members) {
+  constexpr std::size_t kCopyCount = 3;
+  // Of the copies that a node stores and receives, over the mean.
+  constexpr std::size_t kMaxLoadFactor = 4;
+  std::map<std::string_view, std::size_t> counts_by_rack;
+  std::size_t member_count = 0;
+  bool has_racks = false;
+  for (const Member& member : members) {
+    if (member.is_draining) continue;
+    ++counts_by_rack[member.get_rack()];
+    ++member_count;
+    has_racks |= member.get_rack() != member.failure_domain;
+  }
+  if (!has_racks || counts_by_rack.size() < kCopyCount) return RackLayout::kTooFew;
+  const auto counts = std::views::values(counts_by_rack);
+  std::vector<std::size_t> largest_counts(counts.begin(), counts.end());
+  std::ranges::sort(largest_counts, std::greater());
+  // The nodes outside the largest rack hold 2 copies of everything, and those outside the largest two hold one.
+  const std::size_t capacity = kCopyCount * kMaxLoadFactor;
+  const bool is_balanced = 2 * member_count <= capacity * (member_count - largest_counts[0]) &&
+                           member_count <= capacity * (member_count - largest_counts[0] - largest_counts[1]);
+  return is_balanced ? RackLayout::kUsable : RackLayout::kUnequal;
+}
+
 /// Moves each of `joiners` into the vacancy that has its name, and returns the others.
 std::vector<Member> restore_former_slots(std::vector<Member> joiners, std::map<Slot, Member>& occupants,
                                          std::map<Slot, std::string>& vacancies) {
@@ -70,7 +94,8 @@ View::View(Epoch epoch, Step base_step, Roster roster)
       base_step_(base_step),
       roster_(std::move(roster)),
       slots_(create_slot_map(roster_)),
-      ranks_by_id_(roster_.members.size()) {
+      ranks_by_id_(roster_.members.size()),
+      rack_layout_(classify_racks(roster_.members)) {
   std::iota(ranks_by_id_.begin(), ranks_by_id_.end(), 0);
   std::ranges::sort(ranks_by_id_, {}, [this](Rank rank) { return get_id(rank); });
 }

@@ -22,13 +22,17 @@ struct Member {
   DiskId disk;
   std::string name;  ///< For people, such as n03.
   Address address;
-  std::string failure_domain;
+  std::string failure_domain;  ///< RACK/HOST, or HOST.
   std::uint32_t worker_count = 1;
   bool is_draining = false;  ///< Gives its patches and copies away and takes no new ones.
   /// If set, the member is degraded: it gives its patches and roles away, and keeps its copies.
   Resource slow_resource = Resource::kNone;
   Epoch admission_epoch;  ///< Every epoch from this one on has had the member.
 
+  /// A host without a rack is its own rack.
+  [[nodiscard]] std::string_view get_rack() const {
+    return std::string_view(failure_domain).substr(0, failure_domain.find('/'));
+  }
   [[nodiscard]] bool is_degraded() const { return slow_resource != Resource::kNone; }
   /// Whether the member takes tiles, loans, new copies and roles.
   [[nodiscard]] bool is_active() const { return !is_draining && !is_degraded(); }
@@ -42,6 +46,13 @@ struct Roster {
   std::vector<Member> members;            ///< In rank order.
   std::map<Slot, std::string> vacancies;  ///< With the name of the last occupant.
   NUDGE_FIELDS(members, vacancies)
+};
+
+/// The racks of the members that are not draining. See journal/racks.md.
+enum class RackLayout : std::uint8_t {
+  kTooFew,
+  kUnequal,  ///< Copies in 3 racks would overload the nodes of the small ones.
+  kUsable,
 };
 
 /// Immutable.
@@ -68,6 +79,11 @@ class View {
   [[nodiscard]] std::optional<Rank> find_rank(NodeId id) const;
   /// The member with the lowest id from `id` on, cyclically. The view is not empty.
   [[nodiscard]] Rank find_ring_successor(NodeId id) const;
+  [[nodiscard]] RackLayout get_rack_layout() const { return rack_layout_; }
+  /// The unit in which copies are independent: the member's rack if the racks are usable, and otherwise its host.
+  [[nodiscard]] std::string_view get_failure_domain(const Member& member) const {
+    return rack_layout_ == RackLayout::kUsable ? member.get_rack() : member.failure_domain;
+  }
 
  private:
   [[nodiscard]] View assign_slots(Epoch epoch, Step base_step, std::vector<Member> members) const;
@@ -77,6 +93,7 @@ class View {
   Roster roster_;
   SlotMap slots_;
   std::vector<Rank> ranks_by_id_;
+  RackLayout rack_layout_;
 };
 
 using ViewPointer = std::shared_ptr<const View>;

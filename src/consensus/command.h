@@ -9,6 +9,7 @@
 
 #include "base/commit_record.h"
 #include "collective/view.h"
+#include "consensus/recovery_point.h"
 
 namespace nudge {
 
@@ -101,8 +102,22 @@ struct AppendReductions {
   NUDGE_FIELDS(epoch, results)
 };
 
+/// Advances RecoveryPoint::checkpoint. It ends a recomputation at the last commit.
+struct SetCheckpoint {
+  Epoch epoch;
+  CommitRecord checkpoint;
+  NUDGE_FIELDS(epoch, checkpoint)
+};
+
+/// Makes all members restart, and continue from `point`. Nothing more is committed in `epoch`.
+struct Rewind {
+  Epoch epoch;
+  RecoveryPoint point;  ///< Its `rewind_epoch` is ignored.
+  NUDGE_FIELDS(epoch, point)
+};
+
 using Command = std::variant<ChangeMembers, CommitSteps, MarkRecovered, SetPause, EndInvocation, SetVariable, DrainNode,
-                             SetSlowResources, ClientCommand, AppendReductions>;
+                             SetSlowResources, ClientCommand, AppendReductions, SetCheckpoint, Rewind>;
 
 [[nodiscard]] inline Buffer encode_command(const Command& command) { return flatten_chain(encode(command)); }
 

@@ -149,12 +149,12 @@ TEST(StoredRunTest, LatestRunOmitsSupersededCommitsButNoAcknowledgedOne) {
 }
 
 TEST_F(ControlFilesTest, RefusesANewerFormat) {
-  const std::uint32_t version = 4;
+  const std::uint32_t version = 5;
   BufferChain header{encode_file_header().slice(16, 8)};
   header.push_back(flatten_chain(encode(version)));
   machine_.get_volume().files["control.log"].write(0, {frame_record(header)});
   EXPECT_THAT([&] { return read_stored_run(get_disk()); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 4")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 5")));
 }
 
 TEST_F(ControlFilesTest, NamesAFileWhoseIntactRecordHasAnotherLayout) {

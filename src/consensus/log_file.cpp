@@ -5,11 +5,12 @@
 namespace nudge {
 namespace {
 
-/// Version 1 has no lineage and no sync marks. Versions 1 and 2 have no pending reductions.
-constexpr std::uint32_t kLogFormatVersion = 3;
+/// Version 1 has no sync marks. upgrade_state has the other differences.
+constexpr std::uint32_t kLogFormatVersion = 4;
 constexpr std::uint64_t kSyncMarkCount = 2;
 constexpr std::uint64_t kSyncMarkBytes = kRecordHeaderBytes + sizeof(std::uint64_t);
 
+/// The state and the members, with the fields of `kVersion`.
 template <std::uint32_t kVersion>
 struct StateOfVersion {
   ReplicatedState state;
@@ -18,14 +19,17 @@ struct StateOfVersion {
   template <typename Archive>
   void serialize(Archive& archive) {
     state.serialize_version_1(archive);
-    if constexpr (kVersion == 2) archive(state.lineage);
+    if constexpr (kVersion >= 2) archive(state.lineage);
+    if constexpr (kVersion >= 3) archive(state.pending_reductions);
     archive(members);
   }
 };
 
-ReplicatedState decode_stored_state(std::uint32_t version, const Buffer& payload) {
+/// Decodes the state of any version. The fields that it lacks stay empty.
+ReplicatedState upgrade_state(std::uint32_t version, const Buffer& payload) {
   if (version == 1) return decode_payload<StateOfVersion<1>>(kControlLogFileName, payload).state;
   if (version == 2) return decode_payload<StateOfVersion<2>>(kControlLogFileName, payload).state;
+  if (version == 3) return decode_payload<StateOfVersion<3>>(kControlLogFileName, payload).state;
   return decode_payload<std::pair<ReplicatedState, Buffer>>(kControlLogFileName, payload).first;
 }
 
@@ -34,7 +38,7 @@ Buffer encode_sync_mark(std::uint64_t synced_bytes) { return frame_record(encode
 std::optional<ReplicatedState> replay_log(std::uint32_t version, const Buffer& state_payload,
                                           std::span<const Buffer> entry_payloads) {
   if (state_payload.empty()) return std::nullopt;
-  ReplicatedState state = decode_stored_state(version, state_payload);
+  ReplicatedState state = upgrade_state(version, state_payload);
   std::vector<LogEntry> entries;
   for (const Buffer& payload : entry_payloads) {
     auto [index, entry] = decode_payload<std::pair<LogIndex, LogEntry>>(kControlLogFileName, payload);
@@ -43,8 +47,8 @@ std::optional<ReplicatedState> replay_log(std::uint32_t version, const Buffer& s
     entries.push_back(std::move(entry));
   }
   for (const LogEntry& entry : entries) state.apply_entry(entry);
-  // No commit may follow a checkpoint whose reductions are not pending.
-  if (version < 3) state.variables.erase(kCheckpointVariable);
+  // Only running nodes continue from a checkpoint, and those have the present version.
+  if (version < 4) state.variables.erase("storage/checkpoint");
   // A founding that never reached its first epoch has promised nothing.
   if (state.epoch == Epoch{}) return std::nullopt;
   return state;

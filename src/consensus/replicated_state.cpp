@@ -20,13 +20,18 @@ void set_or_erase(StringMap& map, const std::string& key, const std::string& val
   }
 }
 
+/// True unless the members of `epoch` may still compute and store steps.
+bool has_epoch_ended(const ReplicatedState& state, Epoch epoch) {
+  return epoch != state.epoch || epoch == state.recovery_point.rewind_epoch;
+}
+
 bool is_command_redundant(const ReplicatedState& /*state*/, const ChangeMembers& /*command*/) { return false; }
 bool is_command_redundant(const ReplicatedState& state, const CommitSteps& command) {
-  return command.epoch != state.epoch || state.outcome != Outcome::kNone || command.commits.empty() ||
-         command.commits.back().step <= state.committed_step;
+  return has_epoch_ended(state, command.epoch) || state.outcome != Outcome::kNone || command.commits.empty() ||
+         state.recovery_point.recomputation.has_value() || command.commits.back().step <= state.committed_step;
 }
 bool is_command_redundant(const ReplicatedState& state, const AppendReductions& command) {
-  if (command.results.empty() || command.epoch != state.epoch || state.outcome != Outcome::kNone) return true;
+  if (command.results.empty() || has_epoch_ended(state, command.epoch) || state.outcome != Outcome::kNone) return true;
   return command.results.front().key.step <= state.committed_step ||
          select_results_after(state.pending_reductions, command.results).empty();
 }
@@ -48,6 +53,19 @@ bool is_command_redundant(const ReplicatedState& state, const SetSlowResources& 
 }
 bool is_command_redundant(const ReplicatedState& state, const ClientCommand& command) {
   return command.epoch != state.epoch;
+}
+bool is_command_redundant(const ReplicatedState& state, const SetCheckpoint& command) {
+  const RecoveryPoint& point = state.recovery_point;
+  const Step step = command.checkpoint.step;
+  return has_epoch_ended(state, command.epoch) || step <= point.checkpoint.step ||
+         (step <= state.committed_step) != point.recomputation.has_value();
+}
+/// A commit since the decision has made a recomputation unnecessary.
+bool is_command_redundant(const ReplicatedState& state, const Rewind& command) {
+  const std::optional<Recomputation>& recomputation = command.point.recomputation;
+  return has_epoch_ended(state, command.epoch) || state.outcome != Outcome::kNone ||
+         (recomputation &&
+          (recomputation->commits.empty() || recomputation->get_target_step() != state.committed_step));
 }
 /// A drain that would leave too few nodes is void.
 bool is_command_redundant(const ReplicatedState& state, const DrainNode& command) {
@@ -134,17 +152,24 @@ void apply_command(ReplicatedState& state, const EndInvocation& command) {
 }
 void apply_command(ReplicatedState& state, const SetVariable& command) {
   set_or_erase(state.variables, command.key, command.value);
+}
+void apply_command(ReplicatedState& state, const SetCheckpoint& command) {
+  state.recovery_point.checkpoint = command.checkpoint;
+  if (command.checkpoint.step == state.committed_step) state.recovery_point.clear();
   // The members release the steps before a checkpoint, as those before a commit.
-  if (command.key == kCheckpointVariable && !command.value.empty()) state.commit_epoch = state.epoch;
+  state.commit_epoch = state.epoch;
+}
+void apply_command(ReplicatedState& state, const Rewind& command) {
+  state.recovery_point = command.point;
+  state.recovery_point.rewind_epoch = state.epoch;
 }
 void apply_command(ReplicatedState& /*state*/, const DrainNode& /*command*/) {}
 void apply_command(ReplicatedState& /*state*/, const SetSlowResources& /*command*/) {}
 void apply_command(ReplicatedState& /*state*/, const ClientCommand& /*command*/) {}
 
 bool is_step_progress(const Command& command) {
-  if (const auto* variable = std::get_if<SetVariable>(&command))
-    return variable->key == kCheckpointVariable && !variable->value.empty();
-  return std::holds_alternative<CommitSteps>(command) || std::holds_alternative<AppendReductions>(command);
+  return std::holds_alternative<CommitSteps>(command) || std::holds_alternative<AppendReductions>(command) ||
+         std::holds_alternative<SetCheckpoint>(command);
 }
 
 }  // namespace

@@ -15,9 +15,6 @@ namespace nudge {
 
 /// Copies of a commit, voters of a log, and members of a running epoch.
 inline constexpr std::size_t kMinNodeCount = 3;
-/// The newest checkpoint, as the CommitRecord that a commit of its step would be, but without the reductions, which
-/// are in ReplicatedState::pending_reductions. It is void after the next commit.
-inline constexpr const char* kCheckpointVariable = "storage/checkpoint";
 
 /// The result of the entries up to `position`. Its size does not depend on the number of steps.
 struct ReplicatedState {
@@ -47,6 +44,7 @@ struct ReplicatedState {
   /// The first persistent results after committed_step, by key and without gaps. Within an invocation, only their
   /// commit removes them.
   std::vector<ReductionResult> pending_reductions;
+  RecoveryPoint recovery_point;
 
   /// The fields of control.log in format version 1.
   template <typename Archive>
@@ -58,7 +56,7 @@ struct ReplicatedState {
   template <typename Archive>
   void serialize(Archive& archive) {
     serialize_version_1(archive);
-    archive(lineage, pending_reductions);
+    archive(lineage, pending_reductions, recovery_point);
   }
 
   /// Empty until the generation's first epoch. Null in a state from a disk: incarnations do not outlive a restart.

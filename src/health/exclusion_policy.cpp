@@ -152,9 +152,9 @@ bool ExclusionPolicy::can_exclude(const std::set<NodeId>& excluded_nodes) const 
   std::size_t active_count = 0;
   for (const Member& member : view_->get_members()) {
     if (member.is_draining) continue;
-    domains.insert(member.failure_domain);
+    domains.insert(view_->get_failure_domain(member));
     if (excluded_nodes.contains(member.id)) continue;
-    active_domains.insert(member.failure_domain);
+    active_domains.insert(view_->get_failure_domain(member));
     ++active_count;
   }
   return active_count >= std::max<std::size_t>(kMinNodeCount, 2 * excluded_nodes.size()) &&

@@ -27,6 +27,8 @@ struct ProcessOptions {
   bool is_pinned = false;
   double wall_time_s = 0;  ///< Zero is no limit.
   double task_timeout_s = 15;
+  double recomputation_delay_s = 60;
+  double max_pause_s = 0;  ///< Zero is no limit.
   std::vector<std::string> consumers;
   bool is_verbose = false;
 };
@@ -42,12 +44,14 @@ struct NodeConfig {
   std::filesystem::path data_directory;
   std::filesystem::path secret_file;
   std::string name;            ///< By default the advertised address.
-  std::string failure_domain;  ///< By default the host name.
+  std::string failure_domain;  ///< RACK/HOST or HOST. By default the host name.
   std::size_t first_core = 0;
   bool is_draining = false;
   bool is_new_run = false;
-  bool is_in_local_cluster = false;  ///< `run` has started this node.
-  int call_table_descriptor = -1;    ///< See CallTable.
+  bool restarts_after_death = false;  ///< See run_under_watchdog.
+  double hang_timeout_s = 120;        ///< Twice the longest wait of the main thread, for a shared file system.
+  bool is_in_local_cluster = false;   ///< `run` has started this node.
+  int call_table_descriptor = -1;     ///< See CallTable.
 };
 
 /// n00, n01 and so on.

@@ -14,9 +14,10 @@
 namespace nudge {
 namespace {
 
-std::string_view find_checkpoint_text(const std::map<std::string, std::string>& variables) {
-  const auto found = variables.find(kCheckpointVariable);
-  return found == variables.end() ? std::string_view() : found->second;
+std::string describe_recomputation(const RecoveryPoint& point) {
+  if (!point.recomputation) return {};
+  return fmt::format("computing lost steps again from step {}: step {} of {} is verified and stored",
+                     point.recomputation->source_step, point.checkpoint.step, point.recomputation->get_target_step());
 }
 
 class ReplicatedControlPlane final : public ControlPlane {
@@ -112,6 +113,7 @@ class ReplicatedControlPlane final : public ControlPlane {
       status.reason = state_->pause_reasons.begin()->second;
     } else if (state_->is_recovered) {
       status.state = RunState::kRunning;
+      if (state_->recovery_point.recomputation) status.reason = describe_recomputation(state_->recovery_point);
     }
     if (status.state == RunState::kRecovering && status.reason.empty()) {
       status.reason = "restoring the patches after a start or a membership change";
@@ -140,6 +142,16 @@ class ReplicatedControlPlane final : public ControlPlane {
   }
   [[nodiscard]] std::span<const ReductionResult> get_pending_reductions() const override {
     return state_ ? std::span(state_->pending_reductions) : std::span<const ReductionResult>();
+  }
+  [[nodiscard]] const RecoveryPoint& get_recovery_point() const override {
+    static const RecoveryPoint kLastCommit;
+    return state_ ? state_->recovery_point : kLastCommit;
+  }
+  void propose_checkpoint(Epoch epoch, CommitRecord checkpoint) override {
+    requests_.submit_command("checkpoint", SetCheckpoint{epoch, std::move(checkpoint)});
+  }
+  void propose_rewind(Epoch epoch, RecoveryPoint point) override {
+    requests_.submit_command("rewind", Rewind{epoch, std::move(point)});
   }
   void report_recovered(Epoch epoch) override { requests_.submit_command("recovered", MarkRecovered{epoch}); }
   void report_pause(Epoch epoch, const std::string& source, const std::string& reason) override {
@@ -290,12 +302,13 @@ class ReplicatedControlPlane final : public ControlPlane {
     replica_.compact_log(state, false);
     const std::size_t pending_count = state.pending_reductions.size();
     has_new_variables_ |= std::exchange(pending_reduction_count_, pending_count) < pending_count;
-    if (is_significant || find_checkpoint_text(state.variables) != find_checkpoint_text(variables_)) {
+    const RecoveryPoint& point = state.recovery_point;
+    const std::tuple point_key(point.checkpoint.step, point.recomputation.has_value(), point.rewind_epoch);
+    has_new_variables_ |= std::exchange(point_key_, point_key) != point_key;
+    if (is_significant) {
       std::map<std::string, std::string> variables = erase_seed_lists(state.variables);
       has_new_variables_ |= variables_ != variables;
       variables_ = std::move(variables);
-    }
-    if (is_significant) {
       has_unsaved_state_ = true;
       join_client_.follow_state();
       replica_.retire_if_removed(state);
@@ -385,7 +398,8 @@ class ReplicatedControlPlane final : public ControlPlane {
   RunSettings notified_settings_;
   std::uint64_t notified_damage_count_ = 0;
   std::size_t pending_reduction_count_ = 0;
-  bool has_new_variables_ = false;  ///< Or new pending reductions.
+  std::tuple<Step, bool, Epoch> point_key_;  ///< Changes with the RecoveryPoint.
+  bool has_new_variables_ = false;           ///< Or new pending reductions, or a new RecoveryPoint.
   bool has_unsaved_state_ = false;
   bool has_saved_run_ = false;
 };

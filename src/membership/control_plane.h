@@ -167,6 +167,13 @@ class ControlPlane {
   virtual void propose_reductions(Epoch epoch, std::vector<ReductionResult> results) = 0;
   /// The acknowledged results of uncommitted steps, by key. An addition causes ControlObserver::on_status_change.
   [[nodiscard]] virtual std::span<const ReductionResult> get_pending_reductions() const = 0;
+  /// Acknowledged. A change causes ControlObserver::on_status_change.
+  [[nodiscard]] virtual const RecoveryPoint& get_recovery_point() const = 0;
+  /// From the tree root, once the epoch's recovery is complete: the step is on 3 disks of `epoch`'s members.
+  virtual void propose_checkpoint(Epoch epoch, CommitRecord checkpoint) = 0;
+  /// Makes all members restart and continue from `point`, or from the last commit if that is empty. Void once `epoch`
+  /// has ended.
+  virtual void propose_rewind(Epoch epoch, RecoveryPoint point) = 0;
   /// From the tree root: the epoch's recovery is complete, so the state changes from kRecovering to kRunning.
   virtual void report_recovered(Epoch epoch) = 0;
   /// Shows the run as paused on every node until the epoch ends or `source` reports an empty `reason`.

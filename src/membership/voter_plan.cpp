@@ -1,32 +1,49 @@
 #include "membership/voter_plan.h"
 
 #include <algorithm>
-#include <map>
-#include <string_view>
 
 namespace nudge {
 namespace {
 
-using DomainCounts = std::map<std::string_view, std::size_t>;
+/// The voters in each rack and on each host.
+class DomainCounts {
+ public:
+  /// Of a rack, and of a host in it.
+  using Counts = std::pair<std::size_t, std::size_t>;
 
-std::size_t get_count(const DomainCounts& counts, const Member& member) {
-  const auto found = counts.find(member.failure_domain);
-  return found == counts.end() ? 0 : found->second;
-}
+  void add_voter(const Member& member) { voters_.push_back(&member); }
+  /// The voters that share them with `member`, without `excluded_voter`.
+  [[nodiscard]] Counts count_neighbors(const Member& member, const Member* excluded_voter = nullptr) const {
+    Counts counts;
+    for (const Member* voter : voters_) {
+      if (voter == excluded_voter || voter->get_rack() != member.get_rack()) continue;
+      ++counts.first;
+      if (voter->failure_domain == member.failure_domain) ++counts.second;
+    }
+    return counts;
+  }
+  [[nodiscard]] bool has_shared_rack() const {
+    return std::ranges::any_of(voters_, [this](const Member* voter) { return count_neighbors(*voter).first > 1; });
+  }
 
-/// The eligible member in the failure domain with the fewest voters. Among those, the farthest in rank from the voters,
-/// because neighbors tend to fail together, and from rank 0, which is busy as the root of the aggregation tree.
+ private:
+  std::vector<const Member*> voters_;
+};
+
+/// The eligible member in the rack, and then on the host, with the fewest voters. Among those, the farthest in rank
+/// from the voters, because neighbors tend to fail together, and from rank 0, which is busy as the root of the
+/// aggregation tree.
 const Member* find_candidate(const View& view, const Configuration& configuration, const DomainCounts& counts,
                              const std::function<bool(const Member&)>& is_eligible) {
   std::vector<std::int64_t> avoided_ranks{0};
   for (const Server& server : configuration) avoided_ranks.push_back(view.find_rank(server.id).value_or(0));
   const Member* best = nullptr;
-  std::pair<std::size_t, std::int64_t> lowest_cost;
+  std::pair<DomainCounts::Counts, std::int64_t> lowest_cost;
   for (Rank rank = 0; rank < view.get_size(); ++rank) {
     const Member& member = view.get_members()[rank];
     std::int64_t distance = view.get_size();
     for (const std::int64_t avoided : avoided_ranks) distance = std::min(distance, std::abs(avoided - rank));
-    const std::pair cost{get_count(counts, member), -distance};
+    const std::pair cost{counts.count_neighbors(member), -distance};
     if (best != nullptr && cost >= lowest_cost) continue;
     if (find_server(configuration, member.id) != nullptr || !is_eligible(member)) continue;
     best = &member;
@@ -50,7 +67,7 @@ class VoterPlanner {
       ++working_voter_count_;
       if (!is_fit(*member)) continue;
       ++fit_voter_count_;
-      ++domain_counts_[member->failure_domain];
+      domain_counts_.add_voter(*member);
     }
   }
 
@@ -78,12 +95,12 @@ class VoterPlanner {
       return health_.is_caught_up(standby->id) ? std::optional(next) : std::nullopt;
     }
     const bool is_full = fit_voter_count_ >= kTargetVoterCount;
-    if (is_full && domain_counts_.size() == fit_voter_count_) return std::nullopt;
+    if (is_full && !domain_counts_.has_shared_rack()) return std::nullopt;
 
     const Member* candidate = find_best_candidate();
     if (candidate == nullptr || !is_needed(*candidate)) return std::nullopt;
-    if (is_full &&
-        get_count(domain_counts_, *candidate) + 1 >= get_count(domain_counts_, *find_voter_in_fullest_domain())) {
+    if (const Member* voter = is_full ? find_voter_in_fullest_domain() : nullptr;
+        is_full && domain_counts_.count_neighbors(*candidate, voter) >= domain_counts_.count_neighbors(*voter, voter)) {
       return std::nullopt;
     }
     next.push_back(create_server(*candidate, false));
@@ -160,7 +177,8 @@ class VoterPlanner {
     for (const Server& server : configuration_) {
       const Member* member = members_.find_member(server.id);
       if (!server.is_voter || member == nullptr || server.id == health_.leader) continue;
-      if (result == nullptr || get_count(domain_counts_, *member) > get_count(domain_counts_, *result)) result = member;
+      if (result == nullptr || domain_counts_.count_neighbors(*member) > domain_counts_.count_neighbors(*result))
+        result = member;
     }
     NUDGE_CHECK(result != nullptr);
     return result;
@@ -190,7 +208,7 @@ Configuration choose_initial_voters(const View& members) {
       member = find_candidate(members, voters, counts, [](const Member& /*m*/) { return true; });
     if (member == nullptr) break;
     voters.push_back(create_server(*member, true));
-    ++counts[member->failure_domain];
+    counts.add_voter(*member);
   }
   return voters;
 }

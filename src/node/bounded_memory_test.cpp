@@ -36,8 +36,7 @@ class DistantCommitRun {
   bool wait_for_checkpoint(Step step) {
     const auto has_checkpoint = [&] {
       Node* node = SimulatedCluster::find_node(get_simulator().get_machine(0));
-      return node != nullptr &&
-             parse_checkpoint(node->get_control().get_variables()).value_or(CommitRecord{}).step >= step;
+      return node != nullptr && node->get_control().get_recovery_point().checkpoint.step >= step;
     };
     return get_simulator().run_until(has_checkpoint, 60s);
   }

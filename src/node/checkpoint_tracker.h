@@ -1,30 +1,50 @@
-// Follows the logged checkpoint. See journal/bounded-memory.md.
+// Follows the logged RecoveryPoint, and decides which steps the engine may release. See journal/bounded-memory.md and
+// journal/recomputation.md.
 #pragma once
 
 #include "membership/control_plane.h"
 
 namespace nudge {
 
-/// A node that has applied a checkpoint has dropped what a recovery from an earlier step needs. So it restarts if the
-/// run abandons that checkpoint. The methods that return false have then requested the restart.
+/// A node that has released a step has dropped what a recovery from an earlier one needs. So it restarts if the run
+/// goes back. The methods that return false have then requested the restart.
 class CheckpointTracker {
  public:
-  CheckpointTracker(Process& process, std::function<void(const CommitRecord&)> on_checkpoint)
-      : process_(process), on_checkpoint_(std::move(on_checkpoint)) {}
+  struct Callbacks {
+    /// Before any other call, if this incarnation begins during a recomputation.
+    std::function<void(const Recomputation&)> on_recomputation;
+    /// For a checkpoint, and for a step that was computed again. It has the reductions that later steps can await.
+    std::function<void(const CommitRecord&)> on_checkpoint;
+  };
 
-  [[nodiscard]] bool apply_commit(Step step);
-  /// Calls `on_checkpoint` if `variables` have a new checkpoint that follows the last applied commit.
-  [[nodiscard]] bool apply_variables(const std::map<std::string, std::string>& variables);
-  /// A resumed run continues from its last commit. Only running nodes that restart their log keep the checkpoint.
+  CheckpointTracker(Process& process, Callbacks callbacks) : process_(process), callbacks_(std::move(callbacks)) {}
+
+  [[nodiscard]] bool apply_commit(const CommitRecord& commit, const ControlPlane& control);
+  /// Calls `on_checkpoint` if the log has a new one that follows the last applied commit.
+  [[nodiscard]] bool apply_log(const ControlPlane& control);
+  /// As apply_log.
+  [[nodiscard]] bool apply_view(const View& view, const ControlPlane& control);
+  /// While this is true, commits release no step.
+  [[nodiscard]] bool is_recomputing() const { return target_step_.has_value(); }
+  /// `view` with the base step from which the engine continues.
+  [[nodiscard]] ViewPointer rebase_view(const ViewPointer& view) const;
+  /// A resumed run continues from its last commit, or with its recomputation. Only running nodes that restart their
+  /// log keep the checkpoint.
   void begin_invocation(const RunSettings& former_settings, ReplicatedState& state) const;
 
  private:
-  bool restart_node();
+  [[nodiscard]] bool follow_rewinds(const RecoveryPoint& point);
+  void follow_recomputation(const RecoveryPoint& point);
+  void apply_checkpoint(const CommitRecord& checkpoint);
+  bool restart_node(const RecoveryPoint& point);
 
   Process& process_;
-  std::function<void(const CommitRecord&)> on_checkpoint_;
+  Callbacks callbacks_;
   Step committed_step_;
   Step checkpoint_step_;
+  std::optional<Epoch> rewind_epoch_;         ///< From the first commit or view.
+  std::optional<Step> target_step_;           ///< Of the unfinished recomputation.
+  std::vector<CommitRecord> recent_commits_;  ///< The last ones up to target_step_, which wait for its end.
 };
 
 }  // namespace nudge

@@ -146,9 +146,9 @@ TEST_F(HistoryRedundancyTest, DrainHandsOverTheCheckpoint) {
   ASSERT_TRUE(wait_until(
       [&] {
         return SimulatedCluster::find_node(simulator_.get_machine(0))
-            ->get_control()
-            .get_variables()
-            .contains(kCheckpointVariable);
+                   ->get_control()
+                   .get_recovery_point()
+                   .checkpoint.step != Step{};
       },
       1h));
   for (int index = 0; index < 3; ++index) cluster_.add_node();

@@ -38,8 +38,8 @@ TEST(HistorySizeTest, ControlLogGrowsLinearlyWithTheCheckpoints) {
   cluster.get_simulator().run_for(20s);
   for (Machine* machine : cluster.list_running_machines()) {
     VolumeReader disk(machine->get_volume());
-    const auto checkpoint = parse_checkpoint(read_log_file(disk).state.value_or(ReplicatedState{}).variables);
-    ASSERT_GT(checkpoint.value_or(CommitRecord{}).step, Step{1000});
+    const auto checkpoint = read_log_file(disk).state.value_or(ReplicatedState{}).recovery_point.checkpoint;
+    ASSERT_GT(checkpoint.step, Step{1000});
     // The checkpoint has 1.8 MiB, and all checkpoints together over 70 MiB.
     EXPECT_LT(machine->get_volume().files.at(kControlLogFileName).get_size_bytes(), 20U << 20U);
   }
@@ -53,7 +53,9 @@ TEST(HistorySizeTest, CheckpointEntriesHaveABoundedSize) {
   cluster.start_nodes();
   cluster.get_simulator().run_for(8s);
   Node& node = *SimulatedCluster::find_node(cluster.get_simulator().get_machine(0));
-  const std::size_t entry_bytes = node.get_control().get_variables().at(kCheckpointVariable).size();
+  const CommitRecord& checkpoint = node.get_control().get_recovery_point().checkpoint;
+  ASSERT_GT(checkpoint.step, Step{});
+  const std::size_t entry_bytes = encode_command(SetCheckpoint{{}, checkpoint}).size();
   // The reductions between two checkpoints have 10 KiB.
   EXPECT_LT(entry_bytes, 100'000U);
 }

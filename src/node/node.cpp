@@ -14,6 +14,7 @@
 #include "node/invocation_settings.h"
 #include "node/node_storage.h"
 #include "recovery/deadlock_detector.h"
+#include "recovery/recomputation_verifier.h"
 #include "recovery/recovery_coordinator.h"
 
 namespace nudge {
@@ -66,11 +67,13 @@ class Node::Components final : public ControlObserver {
         adopt_settings(options.adopt_settings),
         messenger(platform.clock, platform.network, platform.process),
         checkpoints(platform.process,
-                    [this](const CommitRecord& checkpoint) {
-                      if (is_evicted) return;
-                      storage->on_checkpoint(checkpoint);
-                      release_steps(add_awaited_reductions(checkpoint, control->get_pending_reductions()));
-                    }),
+                    {.on_recomputation = [this](const Recomputation& steps) { storage->begin_recomputation(steps); },
+                     .on_checkpoint =
+                         [this](const CommitRecord& checkpoint) {
+                           if (is_evicted) return;
+                           storage->on_checkpoint(checkpoint);
+                           release_steps(checkpoint);
+                         }}),
         control(create_control_plane(
             platform, messenger,
             add_callbacks(options.control, options.default_final_step, platform.archive, checkpoints))),
@@ -93,7 +96,9 @@ class Node::Components final : public ControlObserver {
                const Router& router = engine.get_router();
                if (!router.has_table() || id.step > router.get_known_step()) return std::nullopt;
                return router.find_owner(id);
-             }},
+             },
+             .on_recomputed_step = [this](CommitRecord step,
+                                          bool is_stored) { verifier.add_step(std::move(step), is_stored); }},
             options.max_checkpoint_interval, options.archive_timeouts)),
         trace(application),
         context{platform,
@@ -111,9 +116,10 @@ class Node::Components final : public ControlObserver {
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
         lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
-        recovery(context, engine, dispatcher, options.origin_source, options.policy,
+        recovery(context, engine, dispatcher, options.origin_source, options.policy, options.recovery_timeouts,
                  {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                   .on_complete = [this](const auto& substitutes) { finish_recovery(substitutes); }}),
+        verifier(context, options.recovery_timeouts),
         deadlock_detector(context, engine, dispatcher) {
     if (!options.has_task_priorities) engine.get_core().disable_priorities();
   }
@@ -124,18 +130,20 @@ class Node::Components final : public ControlObserver {
         adopt_settings(read_stored_settings(control->get_settings(), control->get_variables()))) {
       return platform.process.restart();
     }
-    if (!checkpoints.apply_variables(control->get_variables())) return;
+    if (!checkpoints.apply_view(*new_view, *control)) return;
     engine.collect_ledgers();
     view = new_view;
     messenger.begin_epoch(view->get_epoch(), [this] {
+      const ViewPointer engine_view = checkpoints.rebase_view(view);
       const SafePoint safe_point = engine.get_core().enter_safe_point();
       health.on_view(view);
+      verifier.on_view();
       storage->on_view(view);
-      lender.on_view(view);
-      engine.on_view(view);
-      balancer.on_view(view, control->get_settings());
-      recovery.on_view(view);
-      deadlock_detector.on_view(*view);
+      lender.on_view(engine_view);
+      engine.on_view(engine_view);
+      balancer.on_view(engine_view, control->get_settings());
+      recovery.on_view(engine_view);
+      deadlock_detector.on_view(*engine_view);
       dispatcher.update_idle_times();
       for (NodeObserver* observer : observers) observer->on_view(view);
     });
@@ -144,19 +152,19 @@ class Node::Components final : public ControlObserver {
   void on_eviction() override { is_evicted = true; }
 
   void on_commit(const CommitRecord& commit) override {
-    if (!checkpoints.apply_commit(commit.step)) return;
+    if (!checkpoints.apply_commit(commit, *control)) return;
     // The engine and storage take a commit as proof that their own part of the step is stored.
     if (!is_evicted) {
       storage->on_commit(commit);
-      release_steps(commit);
+      if (!checkpoints.is_recomputing()) release_steps(commit);
     }
     trace.on_commit(commit.step);
     for (NodeObserver* observer : observers) observer->on_commit(commit);
-    if (view) std::ignore = checkpoints.apply_variables(control->get_variables());
+    if (view) std::ignore = checkpoints.apply_log(*control);
   }
 
   void on_status_change() override {
-    if (view && !checkpoints.apply_variables(control->get_variables())) return;
+    if (view && !checkpoints.apply_log(*control)) return;
     const RunState state = control->get_status().state;
     dispatcher.set_halted(state == RunState::kFinished || state == RunState::kFailed);
     dispatcher.set_paused(state == RunState::kPaused || state == RunState::kRecovering);
@@ -182,6 +190,7 @@ class Node::Components final : public ControlObserver {
     engine.on_recovery_complete();
     dispatcher.update_idle_times();
     balancer.on_recovery_complete(substitutes);
+    verifier.on_recovery_complete();
   }
 
   Platform platform;
@@ -199,6 +208,7 @@ class Node::Components final : public ControlObserver {
   Balancer balancer;
   LoanScheduler lender;
   RecoveryCoordinator recovery;
+  RecomputationVerifier verifier;
   DeadlockDetector deadlock_detector;
   ViewPointer view;
   std::vector<NodeObserver*> observers;

@@ -13,6 +13,7 @@
 #include "membership/control_plane.h"
 #include "nudge/core.h"
 #include "platform/platform.h"
+#include "recovery/recovery_timeouts.h"
 #include "routing/retained_traffic.h"
 #include "storage/storage.h"
 
@@ -24,6 +25,7 @@ struct TileTable;
 struct NodeOptions {
   ControlOptions control;
   ArchiveTimeouts archive_timeouts;
+  RecoveryTimeouts recovery_timeouts;
   Step default_final_step;  ///< The application's, without --steps.
   std::string policy = kDefaultPolicyName;
   /// Tasks up to this time run in visits even on a small patch, since the ready queue costs a few microseconds each.

@@ -13,6 +13,7 @@
 #include "storage/flush_scheduler.h"
 #include "storage/placement_rotator.h"
 #include "storage/pruner.h"
+#include "storage/record_quarantine.h"
 #include "storage/record_writer.h"
 #include "storage/timeout_disk.h"
 
@@ -61,9 +62,9 @@ class NodeStorage final : public Storage {
     }
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
-    context_.committed_step = std::max(context_.committed_step, view->get_base_step());
-    context_.durable_step = std::max(context_.durable_step, context_.committed_step);
-    context_.stored_steps = {context_.control.get_settings(), max_checkpoint_interval_};
+    advance_committed_step(view->get_base_step());
+    context_.stored_steps = {context_.control.get_settings(), max_checkpoint_interval_, recomputation_};
+    quarantine_.on_view();
     pruner_.on_view();
     update_retention();
     writer_.on_view();
@@ -81,8 +82,7 @@ class NodeStorage final : public Storage {
   }
 
   void on_commit(const CommitRecord& commit) override {
-    context_.committed_step = std::max(context_.committed_step, commit.step);
-    context_.durable_step = context_.committed_step;
+    advance_committed_step(commit.step);
     if (!context_.view) return;
     update_retention();
     unlogged_commit_bytes_ += commit.size_bytes;
@@ -99,9 +99,17 @@ class NodeStorage final : public Storage {
 
   void on_checkpoint(const CommitRecord& checkpoint) override {
     context_.durable_step = checkpoint.step;
-    reporter_.on_checkpoint(checkpoint);
-    if (context_.view) release_durable_steps();
+    if (checkpoint.step > context_.committed_step) reporter_.on_checkpoint(checkpoint);
+    if (!context_.view) return;
+    quarantine_.on_checkpoint();
+    release_durable_steps();
   }
+
+  void begin_recomputation(const Recomputation& recomputation) override {
+    recomputation_ = recomputation;
+    context_.committed_step = recomputation.get_target_step();
+  }
+  void release_recomputed_step(Step step) override { quarantine_.release_step(step); }
 
   [[nodiscard]] StoredSteps get_stored_steps() const override { return context_.stored_steps; }
 
@@ -117,8 +125,9 @@ class NodeStorage final : public Storage {
 
   void write_record(PatchRecord record) override {
     reporter_.count_record(record);
-    writer_.add_record(std::move(record));
-    is_congested_ |= writer_.is_congested();
+    quarantine_.must_hold(record.step) ? quarantine_.add_record(std::move(record))
+                                       : writer_.add_record(std::move(record));
+    is_congested_ |= writer_.is_congested() || quarantine_.is_congested();
   }
 
   void finish_step(Step step, const FinishedWork& work,
@@ -163,6 +172,18 @@ class NodeStorage final : public Storage {
   }
 
  private:
+  void advance_committed_step(Step step) {
+    if (step <= context_.committed_step) return;
+    context_.committed_step = step;
+    context_.durable_step = std::max(context_.durable_step, step);
+  }
+
+  void write_released_records(Step step, std::vector<PatchRecord> records) {
+    for (PatchRecord& record : records) writer_.add_record(std::move(record));
+    reporter_.repeat_report(step);
+    flush_records(step);
+  }
+
   void release_durable_steps() {
     writer_.on_commit();
     if (is_congested_) progress_timer_.start_unless_pending({});
@@ -177,8 +198,9 @@ class NodeStorage final : public Storage {
   }
 
   void report_progress() {
-    reporter_.report_synced_steps([this](Step step) { return writer_.count_synced_domains(step); });
-    const bool was_congested = std::exchange(is_congested_, writer_.is_congested());
+    reporter_.report_synced_steps(
+        [this](Step step) { return quarantine_.holds_step(step) ? 0 : writer_.count_synced_domains(step); });
+    const bool was_congested = std::exchange(is_congested_, writer_.is_congested() || quarantine_.is_congested());
     if (was_congested != is_congested_) callbacks_.on_congestion_change();
   }
 
@@ -236,10 +258,12 @@ class NodeStorage final : public Storage {
   RecordServer server_{context_, store_};
   RecordSource source_{context_, store_, server_};
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }, callbacks_.on_modified_record};
+  std::optional<Recomputation> recomputation_;  ///< With which this incarnation began.
+  RecordQuarantine quarantine_{context_, std::bind_front(&NodeStorage::write_released_records, this)};
   FlushScheduler flush_scheduler_{context_, [this](Step step) { flush_records(step); }};
-  CommitReporter reporter_{
-      context_, callbacks_.find_reduction, callbacks_.find_owner,
-      [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); }};
+  CommitReporter reporter_{context_, callbacks_.find_reduction, callbacks_.find_owner,
+                           [this](const StepReport& report) { auditor_.on_proposal(report.step, report.domain_count); },
+                           callbacks_.on_recomputed_step};
   SegmentCopier copier_{context_, store_, [this](const SegmentId& id) { return pruner_.request_compaction(id); }};
   Scrubber scrubber_{context_.platform.clock, store_};
   Pruner pruner_{context_, store_, [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },

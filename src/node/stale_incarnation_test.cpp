@@ -63,7 +63,7 @@ class StaleIncarnationTest : public testing::Test {
     const ViewPointer& view = get_cluster().get_newest_view();
     return get_simulator().run_until([&] { return view && view->get_size() == count; }, 60s);
   }
-  Step get_checkpoint_step() { return parse_checkpoint(get_control(0).get_variables()).value_or(CommitRecord{}).step; }
+  Step get_checkpoint_step() { return get_control(0).get_recovery_point().checkpoint.step; }
 
   /// Ends machines 0 to 3, continues the paused machine 4, and starts the others again.
   void resume_beside_stale_node() {

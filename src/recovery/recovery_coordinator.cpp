@@ -40,12 +40,17 @@ Duration compute_patch_step_time(const CommitRecord& commit) {
 
 RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
                                          OriginSource* origin_source, const std::string& policy_name,
-                                         Callbacks callbacks)
+                                         const RecoveryTimeouts& timeouts, Callbacks callbacks)
     : context_(context),
       engine_(engine),
       callbacks_(std::move(callbacks)),
       initial_patches_(context, dispatcher),
-      loader_(context, engine, dispatcher, initial_patches_, origin_source),
+      fallback_(context, tree_, timeouts,
+                [this](Step step, auto callback) {
+                  loader_.list_records(step, {.archive_share = RecordShare{tree_.rank, view_->get_size()}},
+                                       std::move(callback));
+                }),
+      loader_(context, engine, dispatcher, initial_patches_, origin_source, fallback_, timeouts.read_retry_interval),
       allows_lattice_(policy_name == kDefaultPolicyName),
       moves_patches_(policy_name != "none"),
       benchmark_(context.platform, context.application, context.memory_budget_bytes,
@@ -62,6 +67,9 @@ RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& e
       }) {
   Messenger& messenger = context.messenger;
   messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
+  messenger.subscribe<UnreadableRecord>([this](NodeId, UnreadableRecord) {
+    if (!is_complete_) fallback_.report_loss(base_step_, true);
+  });
   messenger.subscribe<RecoveryComplete>([this](NodeId, const RecoveryComplete&) { complete_recovery(); });
 }
 
@@ -70,11 +78,12 @@ void RecoveryCoordinator::on_view(const ViewPointer& view) {
   view_ = view;
   base_step_ = std::max(view->get_base_step(), last_commit_.step);
   tree_ = find_tree_position(*view, self);
-  loader_.on_view(base_step_ > view->get_base_step());
+  fallback_.on_view();
+  loader_.on_view(view->get_id(0), base_step_ > view->get_base_step());
   reports_.on_view();
   own_activations_.clear();
   missing_order_count_ = 1;
-  has_paused_run_ = false;
+  has_paused_run_ = is_complete_ = false;
   substitutes_.clear();
   benchmark_.cancel_benchmark();
   initial_patches_.cancel_creation();
@@ -275,6 +284,7 @@ void RecoveryCoordinator::check_tally() {
     if (base_step_ == Step{}) return engine_.fail_run(explain_missing_initial_patches(context_.application));
     if (base_step_ > view_->get_base_step()) return abandon_checkpoint(context_);
     has_paused_run_ = true;
+    fallback_.report_loss(base_step_, false);
     return listing_request_.send_request({}, std::bind_front(&RecoveryCoordinator::report_missing_patches, this));
   }
   NUDGE_CHECK(!needs_check || last_commit_.step == base_step_);
@@ -284,6 +294,8 @@ void RecoveryCoordinator::check_tally() {
   }
   if (std::exchange(has_paused_run_, false)) context_.control.report_pause(view_->get_epoch(), kPauseSource, {});
   context_.control.report_recovered(view_->get_epoch());
+  is_complete_ = true;
+  fallback_.on_recovery_complete();
   complete_recovery();
 }
 
@@ -301,9 +313,9 @@ void RecoveryCoordinator::report_missing_patches(const RecoveryListing& listing)
       view_->get_epoch(), kPauseSource,
       fmt::format("only {} of the {} patches of step {} are on the disks of the {} reachable nodes. The others are, "
                   "or descend from, the initial patches with the ids {}. The run continues when a node with their "
-                  "records joins.",
+                  "records joins. {}",
                   tally_.patch_count, last_commit_.patch_count, base_step_, view_->get_size(),
-                  format_missing_patches(listing, context_.application)));
+                  format_missing_patches(listing, context_.application), fallback_.describe_fallback()));
 }
 
 void RecoveryCoordinator::complete_recovery() {

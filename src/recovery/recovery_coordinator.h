@@ -26,7 +26,7 @@ class RecoveryCoordinator {
   };
 
   RecoveryCoordinator(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, OriginSource* origin_source,
-                      const std::string& policy_name, Callbacks callbacks);
+                      const std::string& policy_name, const RecoveryTimeouts& timeouts, Callbacks callbacks);
 
   /// After Engine::on_view.
   void on_view(const ViewPointer& view);
@@ -67,6 +67,8 @@ class RecoveryCoordinator {
   Callbacks callbacks_;
   InitialPatches initial_patches_;
   TileTable proposed_table_;  ///< See RecoveryReport.
+  TreePosition tree_;
+  FallbackPolicy fallback_;
   RerunLoader loader_;
   bool allows_lattice_;  ///< Otherwise a run starts with a compact placement.
   bool moves_patches_;
@@ -76,7 +78,6 @@ class RecoveryCoordinator {
   std::optional<Step> first_final_step_;  ///< Of this node's first view.
 
   ViewPointer view_;
-  TreePosition tree_;
   TreeAggregator<std::monostate, RecoveryReport, MessageTraits{Protocol::kRecovery, 3, Lane::kHalo}> reports_;
   ProposalRequest proposal_request_;
   OrderRequest order_request_;
@@ -90,6 +91,7 @@ class RecoveryCoordinator {
   std::map<NodeId, NodeId> substitutes_;  ///< Likewise.
   bool was_degraded_ = false;             ///< In the last view.
   bool has_paused_run_ = false;
+  bool is_complete_ = false;  ///< On the root.
 };
 
 }  // namespace nudge

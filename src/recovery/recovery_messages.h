@@ -97,6 +97,13 @@ struct RerunAcknowledgement {
   void serialize(Archive& /*archive*/) {}
 };
 
+/// From a holder to the root: a record of the base step has no reachable intact copy.
+struct UnreadableRecord {
+  static constexpr MessageTraits kTraits{Protocol::kRecovery, 32};
+  template <typename Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 /// Sums over the activations of the base step's successor.
 struct RecoveryTally {
   std::uint64_t patch_count = 0;

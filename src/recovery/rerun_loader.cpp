@@ -7,7 +7,6 @@ namespace {
 
 /// Bounds the memory of records that have been read but not yet converted.
 constexpr std::size_t kMaxRunningLoads = 32;
-constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 /// A share of the initial patches, and of the ids between them.
 std::optional<PatchRange> find_origin_range(const Application& application, std::optional<RecordShare> share) {
@@ -22,16 +21,19 @@ std::optional<PatchRange> find_origin_range(const Application& application, std:
 }  // namespace
 
 void abandon_checkpoint(const EngineContext& context) {
-  context.control.set_variable(kCheckpointVariable, "", context.messenger.get_epoch());
+  context.control.propose_rewind(context.messenger.get_epoch(), {});
 }
 
 RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher,
-                         InitialPatches& initial_patches, OriginSource* origin_source)
+                         InitialPatches& initial_patches, OriginSource* origin_source, const FallbackPolicy& fallback,
+                         Duration retry_interval)
     : context_(context),
       engine_(engine),
       dispatcher_(dispatcher),
       initial_patches_(initial_patches),
       origin_source_(origin_source),
+      fallback_(fallback),
+      retry_interval_(retry_interval),
       start_timer_(context.platform.clock, [this] { start_loads(); }),
       retry_timer_(context.platform.clock, [this] {
         for (Load& load : std::exchange(unreadable_loads_, {})) queued_loads_.push_back(std::move(load));
@@ -46,7 +48,8 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
   });
 }
 
-void RerunLoader::on_view(bool starts_from_checkpoint) {
+void RerunLoader::on_view(NodeId root, bool starts_from_checkpoint) {
+  root_ = root;
   starts_from_checkpoint_ = starts_from_checkpoint;
   queued_loads_.clear();
   unreadable_loads_.clear();
@@ -101,12 +104,13 @@ void RerunLoader::read_record(const Load& load) {
     if (!has_paused_run_) {
       set_pause_reason(
           fmt::format("no reachable copy of patch {} of step {} is intact. The run continues when a node "
-                      "with an intact copy joins.",
-                      id.patch, id.step - 1));
+                      "with an intact copy joins. {}",
+                      id.patch, id.step - 1, fallback_.describe_fallback()));
+      if (!starts_from_checkpoint_) context_.messenger.send(root_, UnreadableRecord{});
     }
     --running_count_;
     unreadable_loads_.push_back(load);
-    retry_timer_.start_unless_pending(kRetryInterval);
+    retry_timer_.start_unless_pending(retry_interval_);
     start_timer_.start_unless_pending(Duration::zero());
   });
 }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "engine/dispatcher.h"
+#include "recovery/fallback_policy.h"
 #include "recovery/initial_patches.h"
 #include "recovery/origin_source.h"
 #include "recovery/recovery_messages.h"
@@ -17,10 +18,10 @@ void abandon_checkpoint(const EngineContext& context);
 class RerunLoader {
  public:
   RerunLoader(const EngineContext& context, Engine& engine, Dispatcher& dispatcher, InitialPatches& initial_patches,
-              OriginSource* origin_source);
+              OriginSource* origin_source, const FallbackPolicy& fallback, Duration retry_interval);
 
   /// Abandons the previous epoch's orders.
-  void on_view(bool starts_from_checkpoint);
+  void on_view(NodeId root, bool starts_from_checkpoint);
   /// The run's origin, if the records of `step` are in the source of --from.
   [[nodiscard]] std::optional<RunOrigin> find_origin(Step step) const;
   /// After list_records: true if `step` is the origin, and this node cannot read its share of the source.
@@ -56,6 +57,9 @@ class RerunLoader {
   Dispatcher& dispatcher_;
   InitialPatches& initial_patches_;
   OriginSource* origin_source_;
+  const FallbackPolicy& fallback_;
+  Duration retry_interval_;
+  NodeId root_;
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;
   std::size_t running_count_ = 0;

@@ -21,11 +21,13 @@ struct ClusterOptions {
   double speed_ratio = 1;  ///< Of the fastest machine to the slowest. Speeds are uniform in between, with mean 1.
   Duration link_delay{};   ///< Added one way.
   std::size_t nodes_per_failure_domain = 1;
+  std::size_t nodes_per_rack = 0;    ///< With racks, the failure domains above are their hosts.
   bool discards_chunk_data = false;  ///< See DiscardingDisk.
   NodeOptions node;  ///< The cluster fills in the name, addresses, failure domain and expected node count.
 
   [[nodiscard]] std::string get_failure_domain(MachineIndex index) const {
-    return "rack" + std::to_string(index / nodes_per_failure_domain);
+    const std::string domain = std::to_string(index / nodes_per_failure_domain);
+    return "rack" + (nodes_per_rack == 0 ? domain : std::to_string(index / nodes_per_rack) + "/host" + domain);
   }
   /// For the checkers: the settings of the invocation before a resume, and the steps that were pruned in between.
   RunSettings former_settings;

@@ -1,52 +1,31 @@
 #include "storage/checkpoint.h"
 
-#include <absl/strings/escaping.h>
-
 namespace nudge {
-namespace {
 
-BufferChain decode_base64(absl::string_view text) {
-  std::string bytes;
-  if (!absl::Base64Unescape(text, &bytes)) throw_error("the control variable {} is malformed", kCheckpointVariable);
-  return {Buffer::copy_from(std::as_bytes(std::span(bytes)))};
-}
-
-}  // namespace
-
-StoredSteps::StoredSteps(const RunSettings& settings, std::uint64_t max_interval)
-    : final_step_(settings.final_step), commit_interval_(settings.commit_interval) {
-  const std::uint64_t part_count = (commit_interval_ - 1) / max_interval + 1;
-  interval_ = (commit_interval_ - 1) / part_count + 1;
+StoredSteps::StoredSteps(const RunSettings& settings, std::uint64_t max_interval,
+                         const std::optional<Recomputation>& recomputation) {
+  const auto create_grid = [max_interval](Step origin_step, Step last_step, std::uint64_t commit_interval) {
+    const std::uint64_t part_count = (commit_interval - 1) / max_interval + 1;
+    return Grid{origin_step, last_step, commit_interval, (commit_interval - 1) / part_count + 1};
+  };
+  present_grid_ = create_grid({}, settings.final_step, settings.commit_interval);
+  if (!recomputation) return;
+  target_step_ = recomputation->source_step;
+  for (const auto& [last_step, interval] : recomputation->commits)
+    former_grids_.push_back(create_grid(std::exchange(target_step_, last_step), last_step, interval));
 }
 
 Step StoredSteps::find_next(Step step) const {
-  const std::uint64_t offset = step.value % commit_interval_;
-  return std::min(step + std::min(interval_ - offset % interval_, commit_interval_ - offset), final_step_);
+  const Grid& grid = find_grid(step + 1);
+  const std::uint64_t offset = grid.get_offset(step);
+  return std::min(step + std::min(grid.interval - offset % grid.interval, grid.commit_interval - offset),
+                  grid.last_step);
 }
 
-Step StoredSteps::find_previous(Step step) const { return step - 1 - (step.value - 1) % commit_interval_ % interval_; }
-
-std::string format_checkpoint(const CommitRecord& checkpoint) {
-  const Buffer bytes = flatten_chain(encode(checkpoint));
-  return absl::Base64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-}
-
-std::optional<CommitRecord> parse_checkpoint(const std::map<std::string, std::string>& variables) {
-  const auto found = variables.find(kCheckpointVariable);
-  if (found == variables.end()) return std::nullopt;
-  return decode<CommitRecord>(decode_base64(found->second));
-}
-
-std::pair<Step, Step> parse_checkpoint_steps(const std::map<std::string, std::string>& variables) {
-  // These encode 18 bytes, of which the first two fields of a CommitRecord take 16.
-  constexpr std::size_t kPrefixCharacterCount = 24;
-  std::pair<Step, Step> steps;
-  const auto found = variables.find(kCheckpointVariable);
-  if (found == variables.end()) return steps;
-  const BufferChain prefix = decode_base64(found->second.substr(0, kPrefixCharacterCount));
-  Decoder decoder(prefix);
-  decoder(steps);
-  return steps;
+Step StoredSteps::find_previous(Step step) const {
+  const Grid& grid = find_grid(step);
+  const Step previous_step = step - 1 - grid.get_offset(step - 1) % grid.interval;
+  return step > target_step_ ? std::max(previous_step, target_step_) : previous_step;
 }
 
 CommitRecord add_awaited_reductions(CommitRecord checkpoint, std::span<const ReductionResult> pending_reductions) {

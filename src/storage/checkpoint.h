@@ -15,32 +15,49 @@ inline constexpr std::uint64_t kDefaultMaxCheckpointInterval = 256;
 class StoredSteps {
  public:
   StoredSteps() = default;
-  StoredSteps(const RunSettings& settings, std::uint64_t max_interval);
+  /// The steps of `recomputation` keep the commits that they had, also under other settings.
+  StoredSteps(const RunSettings& settings, std::uint64_t max_interval,
+              const std::optional<Recomputation>& recomputation = {});
 
-  /// The greatest distance between two stored steps.
-  [[nodiscard]] std::uint64_t get_interval() const { return interval_; }
+  /// The greatest distance between two stored steps after the last commit.
+  [[nodiscard]] std::uint64_t get_interval() const { return present_grid_.interval; }
   /// The first stored step after `step`, or the final step.
   [[nodiscard]] Step find_next(Step step) const;
   /// The last stored step before `step`, which is positive and at most the final step.
   [[nodiscard]] Step find_previous(Step step) const;
   [[nodiscard]] bool contains(Step step) const { return is_commit(step) || is_checkpoint(step); }
   [[nodiscard]] bool is_checkpoint(Step step) const {
-    return !is_commit(step) && step.value % commit_interval_ % interval_ == 0;
+    const Grid& grid = find_grid(step);
+    return !is_commit(step) && grid.get_offset(step) % grid.interval == 0;
   }
 
  private:
-  [[nodiscard]] bool is_commit(Step step) const { return is_commit_step(step, commit_interval_, final_step_); }
+  /// Up to `last_step`, commits follow `origin_step` at every `commit_interval`.
+  struct Grid {
+    Step origin_step;
+    Step last_step;
+    std::uint64_t commit_interval = 1;
+    std::uint64_t interval = 1;
 
-  Step final_step_;
-  std::uint64_t commit_interval_ = 1;
-  std::uint64_t interval_ = 1;
+    [[nodiscard]] std::uint64_t get_offset(Step step) const {
+      return (step.value - origin_step.value) % commit_interval;
+    }
+  };
+
+  [[nodiscard]] const Grid& find_grid(Step step) const {
+    if (step > target_step_ || former_grids_.empty() || step <= former_grids_.front().origin_step) return present_grid_;
+    return *std::ranges::lower_bound(former_grids_, step, {}, &Grid::last_step);
+  }
+  [[nodiscard]] bool is_commit(Step step) const {
+    const Grid& grid = find_grid(step);
+    return grid.get_offset(step) == 0 || step == grid.last_step;
+  }
+
+  Grid present_grid_;
+  std::vector<Grid> former_grids_;  ///< Of the recomputation, ascending.
+  Step target_step_;                ///< Likewise, or zero.
 };
 
-[[nodiscard]] std::string format_checkpoint(const CommitRecord& checkpoint);
-/// The `step` and `previous_step` of parse_checkpoint, or zeros, in constant time.
-[[nodiscard]] std::pair<Step, Step> parse_checkpoint_steps(const std::map<std::string, std::string>& variables);
-/// Returns nothing if the variable is not set. Throws Error if it is malformed.
-[[nodiscard]] std::optional<CommitRecord> parse_checkpoint(const std::map<std::string, std::string>& variables);
 /// Adds those of `pending_reductions` to `checkpoint` that belong to it and that a later step can await.
 [[nodiscard]] CommitRecord add_awaited_reductions(CommitRecord checkpoint,
                                                   std::span<const ReductionResult> pending_reductions);

@@ -20,7 +20,7 @@ TEST(Checkpoint, IsLoggedAlthoughAnEpochBeginsWhileItsUnchangedChunksAreFetched)
     storage.finish_step(record.step, {}, std::vector<ReductionResult>{});
     cluster.start_epoch();
     cluster.get_simulator().run_for(std::chrono::seconds(5));
-    const CommitRecord checkpoint = parse_checkpoint(cluster.get_log().variables).value();
+    const CommitRecord checkpoint = cluster.get_log().recovery_point.checkpoint;
     ASSERT_EQ(checkpoint.step, record.step);
     for (std::size_t index = 0; index < 3; ++index) cluster.get_storage(index).on_checkpoint(checkpoint);
     for (Chunk& chunk : record.chunks) chunk.data = {};

@@ -12,6 +12,16 @@ bool is_report_complete(const StepReport& total) {
   return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reduction_keys;
 }
 
+CommitRecord create_commit(const StepReport& total, Step previous_step, std::vector<ReductionResult> results) {
+  return {.step = total.step,
+          .previous_step = previous_step,
+          .digest = total.tally.digest,
+          .patch_count = total.tally.record_count,
+          .size_bytes = total.tally.size_bytes,
+          .reductions = std::move(results),
+          .work = total.work.applied};
+}
+
 /// `commit` then covers all steps since the previous commit. The log adds the reductions of the checkpoint.
 void prepend_checkpoint(const CommitRecord& checkpoint, CommitRecord& commit) {
   NUDGE_CHECK(checkpoint.step == commit.previous_step);
@@ -30,10 +40,12 @@ void StepReport::merge_result(const StepReport& other) {
 }
 
 CommitReporter::CommitReporter(StorageContext& context, ReductionFinder find_reduction, OwnerFinder find_owner,
-                               std::function<void(const StepReport&)> on_proposal)
+                               std::function<void(const StepReport&)> on_proposal,
+                               std::function<void(CommitRecord, bool)> on_recomputed_step)
     : context_(context),
       find_reduction_(std::move(find_reduction)),
       on_proposal_(std::move(on_proposal)),
+      on_recomputed_step_(std::move(on_recomputed_step)),
       validator_(context, std::move(find_owner), [this] { propose_complete_steps(); }),
       reports_(
           context.messenger, context.tree,
@@ -47,6 +59,7 @@ void CommitReporter::on_view() {
   validator_.on_view();
   proposed_step_ = context_.durable_step;
   proposed_checkpoint_ = logged_checkpoint_;
+  quarantined_step_ = {};
   proposed_key_ = {};
   result_timer_.cancel();
   on_commit();
@@ -121,6 +134,12 @@ void CommitReporter::propose_complete_steps() {
     if (!is_report_complete(total)) return;
     const std::optional<std::vector<ReductionResult>> results = find_results(*total.reduction_keys);
     if (!results) return result_timer_.start_unless_pending(kResultPollInterval);
+    if (context_.is_recomputing()) {
+      if (step > context_.committed_step || !pass_recomputed_step(total, *results)) return;
+      proposed_step_ = step;
+      continue;
+    }
+    if (total.domain_count == 0) return;
     const bool is_checkpoint = context_.stored_steps.is_checkpoint(total.step);
     const std::span<const ReductionResult> unlogged =
         select_results_after(context_.control.get_pending_reductions(), *results);
@@ -129,19 +148,13 @@ void CommitReporter::propose_complete_steps() {
       return propose_reductions(entry_results);
     // Members read the checkpoint when they begin an epoch, and must all get the same one for their recovery.
     if (is_checkpoint && context_.control.get_status().state != RunState::kRunning) return;
-    CommitRecord commit{.step = total.step,
-                        .previous_step = proposed_step_,
-                        .digest = total.tally.digest,
-                        .patch_count = total.tally.record_count,
-                        .size_bytes = total.tally.size_bytes,
-                        .reductions = {unlogged.begin(), unlogged.end()},
-                        .work = total.work.applied};
+    CommitRecord commit = create_commit(total, proposed_step_, {unlogged.begin(), unlogged.end()});
     if (proposed_step_ != Step{} && proposed_step_ == proposed_checkpoint_.step)
       prepend_checkpoint(proposed_checkpoint_, commit);
     if (is_checkpoint) {
-      // A variable is not ordered with other requests.
+      // The request is not ordered with other requests.
       if (proposed_step_ != context_.durable_step) return;
-      context_.control.set_variable(kCheckpointVariable, format_checkpoint(commit), context_.view->get_epoch());
+      context_.control.propose_checkpoint(context_.view->get_epoch(), commit);
       proposed_checkpoint_ = std::move(commit);
     } else {
       on_proposal_(total);
@@ -149,6 +162,13 @@ void CommitReporter::propose_complete_steps() {
     }
     proposed_step_ = total.step;
   }
+}
+
+bool CommitReporter::pass_recomputed_step(const StepReport& total, std::vector<ReductionResult> results) {
+  const bool is_stored = total.domain_count > 0;
+  if (is_stored || std::exchange(quarantined_step_, total.step) != total.step)
+    on_recomputed_step_(create_commit(total, proposed_step_, std::move(results)), is_stored);
+  return is_stored;
 }
 
 std::optional<std::vector<ReductionResult>> CommitReporter::find_results(const std::vector<ReductionKey>& keys) const {

@@ -18,7 +18,8 @@ struct StepReport {
   RecordTally tally;
   FinishedWork work;
   std::optional<std::vector<ReductionKey>> reduction_keys;  ///< The root has the results, or will receive them.
-  std::uint32_t domain_count = kReplicaCount;  ///< The fewest failure domains that hold one of the records.
+  /// The fewest failure domains that hold one of the records. Zero if one is in the RecordQuarantine.
+  std::uint32_t domain_count = kReplicaCount;
   NUDGE_FIELDS(step, tally, work, reduction_keys, domain_count)
 
   void merge_result(const StepReport& other);
@@ -26,9 +27,10 @@ struct StepReport {
 
 class CommitReporter {
  public:
-  /// `on_proposal` is called on the root, with the whole cluster's report.
+  /// `on_proposal` is called on the root, with the whole cluster's report. See StorageCallbacks for the others.
   CommitReporter(StorageContext& context, ReductionFinder find_reduction, OwnerFinder find_owner,
-                 std::function<void(const StepReport&)> on_proposal);
+                 std::function<void(const StepReport&)> on_proposal,
+                 std::function<void(CommitRecord, bool)> on_recomputed_step);
 
   void on_view();
   /// Also after a checkpoint.
@@ -40,6 +42,8 @@ class CommitReporter {
   void count_record(const PatchRecord& record);
   /// See Storage::finish_step.
   void finish_step(Step step, const FinishedWork& work, std::optional<std::vector<ReductionResult>> reductions);
+  /// The records of `step` have left the RecordQuarantine.
+  void repeat_report(Step step) { local_steps_[step].is_reported = false; }
   /// Reports the finished steps that have changed since their last report. See RecordWriter::count_synced_domains.
   void report_synced_steps(const std::function<std::optional<std::uint32_t>(Step)>& count_synced_domains);
 
@@ -53,6 +57,8 @@ class CommitReporter {
   [[nodiscard]] bool accept_report(Step step, NodeId child);
   /// On the root.
   void validate_step(Step step);
+  /// Returns false if the step has yet to be stored.
+  bool pass_recomputed_step(const StepReport& total, std::vector<ReductionResult> results);
   /// Nothing if a result has not arrived yet.
   [[nodiscard]] std::optional<std::vector<ReductionResult>> find_results(const std::vector<ReductionKey>& keys) const;
   /// Logs `results` ahead of their checkpoint or commit, unless an earlier proposal is unacknowledged.
@@ -63,10 +69,12 @@ class CommitReporter {
   StorageContext& context_;
   ReductionFinder find_reduction_;
   std::function<void(const StepReport&)> on_proposal_;
+  std::function<void(CommitRecord, bool)> on_recomputed_step_;
   StepValidator validator_;
   std::map<Step, LocalStep> local_steps_;
   TreeAggregator<Step, StepReport, create_traits(StorageMessage::kStepReport)> reports_;
   Step proposed_step_;
+  Step quarantined_step_;      ///< The last that was passed to on_recomputed_step_ unstored, in this epoch.
   ReductionKey proposed_key_;  ///< The last of propose_reductions in this epoch.
   CommitRecord logged_checkpoint_;
   CommitRecord proposed_checkpoint_;

@@ -20,11 +20,13 @@ struct StorageContext {
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;
-  Step durable_step;  ///< Of the last commit or checkpoint. Recovery starts there.
+  Step durable_step;  ///< Of the last commit or checkpoint. Recovery starts there. See is_recomputing.
   StoredSteps stored_steps;
   Retention retention;
 
   [[nodiscard]] bool is_root() const { return view && !tree.parent; }
+  /// The steps after durable_step up to committed_step are lost, and are being computed again.
+  [[nodiscard]] bool is_recomputing() const { return durable_step < committed_step; }
   [[nodiscard]] WriteLimits get_write_limits() const {
     return choose_write_limits(platform.executor.get_worker_count());
   }

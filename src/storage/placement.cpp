@@ -17,23 +17,27 @@ std::size_t get_replica_distance(std::size_t member_count, std::size_t index) {
 }  // namespace
 
 PlacementRing::PlacementRing(const View& view, std::uint64_t seed)
-    : ring_(view.get_size()), domain_indices_(view.get_size()) {
+    : ring_(view.get_size()), domain_indices_(view.get_size()), host_indices_(view.get_size()) {
   const std::vector<Member>& members = view.get_members();
-  const auto hash_name = [seed](const std::string& name) {
+  const auto hash_name = [seed](std::string_view name) {
     return seed == 0 ? 0 : hash_bytes(std::as_bytes(std::span(name)), seed).low;
   };
-  std::vector<std::tuple<std::uint64_t, std::string_view, std::uint64_t>> sort_keys;
+  std::vector<std::tuple<std::uint64_t, std::string_view, std::uint64_t, std::string_view, std::uint64_t>> sort_keys;
   sort_keys.reserve(members.size());
   for (const Member& member : members) {
-    sort_keys.emplace_back(hash_name(member.failure_domain), member.failure_domain, hash_name(member.name));
+    sort_keys.emplace_back(hash_name(member.get_rack()), member.get_rack(), hash_name(member.failure_domain),
+                           member.failure_domain, hash_name(member.name));
   }
   std::iota(ring_.begin(), ring_.end(), 0);
   std::ranges::stable_sort(
       ring_, {}, [&](Rank rank) -> const auto& { return sort_keys[rank]; });
   for (std::size_t position = 1; position < ring_.size(); ++position) {
     const Rank previous = ring_[position - 1];
-    const bool starts_domain = members[ring_[position]].failure_domain != members[previous].failure_domain;
-    domain_indices_[ring_[position]] = domain_indices_[previous] + (starts_domain ? 1 : 0);
+    const Rank rank = ring_[position];
+    const bool starts_domain = view.get_failure_domain(members[rank]) != view.get_failure_domain(members[previous]);
+    const bool starts_host = members[rank].failure_domain != members[previous].failure_domain;
+    domain_indices_[rank] = domain_indices_[previous] + (starts_domain ? 1 : 0);
+    host_indices_[rank] = host_indices_[previous] + (starts_host ? 1 : 0);
   }
 }
 
@@ -66,10 +70,12 @@ std::vector<Rank> PlacementRing::choose_replicas(const PlacementRequest& request
   std::vector<Rank> chosen;
   const auto compute_cost = [&](Rank rank) {
     const Suitability suitability = request.get_suitability(rank);
-    const bool is_domain_used =
-        std::ranges::any_of(chosen, [&](Rank other) { return domain_indices_[other] == domain_indices_[rank]; });
+    const auto is_used = [&](const std::vector<std::uint32_t>& indices) {
+      return std::ranges::any_of(chosen, [&](Rank other) { return indices[other] == indices[rank]; });
+    };
     return std::array{suitability == Suitability::kUnwritable || std::ranges::count(chosen, rank) != 0,
-                      suitability == Suitability::kDraining, is_domain_used, suitability == Suitability::kSlow};
+                      suitability == Suitability::kDraining, is_used(domain_indices_), is_used(host_indices_),
+                      suitability == Suitability::kSlow};
   };
   using Cost = decltype(compute_cost(0));
   const auto choose_first_with = [&](const Cost& cost) {
@@ -93,7 +99,7 @@ std::uint32_t count_failure_domains(const View& view, std::span<const Rank> rank
   std::set<std::string_view> domains;
   for (const Rank rank : ranks) {
     if (domains.size() == kReplicaCount) break;
-    domains.insert(view.get_members()[rank].failure_domain);
+    domains.insert(view.get_failure_domain(view.get_members()[rank]));
   }
   return static_cast<std::uint32_t>(domains.size());
 }

@@ -24,11 +24,11 @@ struct PlacementRequest {
   std::function<Suitability(Rank)> get_suitability;
 };
 
-/// The members, with those of a failure domain adjacent. Members a third of the ring apart form a triple, so every
+/// The members, with those of a rack and of a host adjacent. Members a third of the ring apart form a triple, so every
 /// member is in 3 members' triples, and each spans 3 domains unless one domain has more than a third of the members.
 class PlacementRing {
  public:
-  /// A nonzero `seed` shuffles the domains, and the members within each.
+  /// A nonzero `seed` shuffles the racks, the hosts within each, and their members.
   explicit PlacementRing(const View& view, std::uint64_t seed = 0);
 
   [[nodiscard]] std::size_t find_position(Rank rank) const;
@@ -36,12 +36,13 @@ class PlacementRing {
   [[nodiscard]] std::vector<Rank> list_triple(Rank origin) const;
   /// All members: the triple of `origin`, then the triples that follow it on the ring.
   [[nodiscard]] std::vector<Rank> list_candidates(Rank origin) const;
-  /// Returns 3 members in as many failure domains as possible, or fewer if the others are unwritable.
+  /// Returns 3 members in as many failure domains, and then hosts, as possible, or fewer if the others are unwritable.
   [[nodiscard]] std::vector<Rank> choose_replicas(const PlacementRequest& request) const;
 
  private:
   std::vector<Rank> ring_;
-  std::vector<std::uint32_t> domain_indices_;  ///< By rank.
+  std::vector<std::uint32_t> domain_indices_;  ///< By rank. See View::get_failure_domain.
+  std::vector<std::uint32_t> host_indices_;    ///< By rank.
 };
 
 /// The number of failure domains of `ranks`, at most 3.

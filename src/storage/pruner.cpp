@@ -163,9 +163,9 @@ bool Pruner::can_compact(const SegmentIndex& segment) const {
 
 bool Pruner::is_replaceable(const SegmentIndex& segment) const {
   // A writer's next records refer to the chunks of its newest ones by their offsets.
-  const bool is_in_use =
-      context_.find_member(segment.get_id().writer) != nullptr &&
-      std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step >= context_.committed_step;
+  const bool is_in_use = context_.find_member(segment.get_id().writer) != nullptr &&
+                         std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step >=
+                             std::min(context_.committed_step, context_.durable_step);
   const bool has_recent_drop = std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
     return batch.step >= store_.get_deletion_limit() && context_.retention.get_logged_state().is_dropped(batch.step);
   });

@@ -53,6 +53,11 @@ std::vector<std::string> list_file_system_warnings(const View& view, std::vector
                     "loses several copies. Put --data-dir on each node's local disk",
                     format_member_names(view, sharing_ranks)));
   }
+  if (view.get_rack_layout() == RackLayout::kUnequal) {
+    warnings.emplace_back(
+        "copies span 3 hosts, but not 3 racks: the nodes of the small racks would store over 4 times the mean. Use "
+        "racks with more equal node counts");
+  }
   return warnings;
 }
 

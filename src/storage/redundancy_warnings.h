@@ -20,7 +20,7 @@ struct MemberFileSystem {
 /// The failure domains of the members that are not draining, at most 3.
 [[nodiscard]] std::uint32_t count_available_domains(const View& view);
 
-/// Warns of data directories in RAM, and of a file system that several failure domains share.
+/// Warns of data directories in RAM, of a file system that several failure domains share, and of unusable racks.
 [[nodiscard]] std::vector<std::string> list_file_system_warnings(const View& view,
                                                                  std::vector<MemberFileSystem> file_systems);
 

@@ -364,6 +364,12 @@ bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
     return !has_unfinished_append(segment.get_id()) &&
            (step < context_.durable_step || step == context_.committed_step);
   }
+  // A recomputation continues from steps that retention has dropped.
+  if (context_.is_recomputing() && std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
+        return batch.step >= context_.durable_step;
+      })) {
+    return false;
+  }
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
          !repair_deadlines_.contains(segment.get_id()) &&
          std::ranges::all_of(segment.get_batches(), [&](const BatchLocation& batch) {

@@ -97,6 +97,9 @@ struct StorageCallbacks {
   std::function<BlockLayout(BlockId)> get_block_layout = [](BlockId) { return BlockLayout{}; };
   ReductionFinder find_reduction;
   OwnerFinder find_owner;
+  /// On the root, for each step of a recomputation in order, with all its reductions since the previous stored step.
+  /// Without `is_stored` the records wait for Storage::release_recomputed_step, and another call follows.
+  std::function<void(CommitRecord, bool is_stored)> on_recomputed_step;
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.
@@ -108,6 +111,10 @@ class Storage {
   virtual void on_commit(const CommitRecord& commit) = 0;
   /// A logged checkpoint takes the place of a commit in the contracts below, but not for retention or the archive.
   virtual void on_checkpoint(const CommitRecord& checkpoint) = 0;
+  /// Before any other call. Until on_checkpoint has reached the last commit, commits release no records.
+  virtual void begin_recomputation(const Recomputation& recomputation) = 0;
+  /// On the root: `step` has its committed digest, so the members may store it.
+  virtual void release_recomputed_step(Step step) = 0;
   virtual void on_status_change() = 0;
   /// Valid from the first view, and constant within an epoch.
   [[nodiscard]] virtual StoredSteps get_stored_steps() const = 0;

@@ -54,6 +54,9 @@ std::vector<std::string> build_argv(const LocalNode& node, std::size_t index, co
   }
   for (const std::string& consumer : process_options.consumers) argv.insert(argv.end(), {"--consumer", consumer});
   argv.insert(argv.end(), {"--task-timeout", fmt::format("{}", process_options.task_timeout_s)});
+  argv.insert(argv.end(), {"--recompute-after", fmt::format("{}", process_options.recomputation_delay_s)});
+  if (process_options.max_pause_s > 0)
+    argv.insert(argv.end(), {"--max-pause", fmt::format("{}", process_options.max_pause_s)});
   if (process_options.is_verbose) argv.emplace_back("--verbose");
   return argv;
 }

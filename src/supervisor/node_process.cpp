@@ -34,6 +34,7 @@
 #include "supervisor/exit_deadlines.h"
 #include "supervisor/fault_monitor.h"
 #include "supervisor/node_supervisor.h"
+#include "supervisor/node_watchdog.h"
 #include "supervisor/slurm.h"
 #include "transport/listener.h"
 
@@ -127,6 +128,26 @@ bool complete_options(NodeConfig& config, const std::string& secret, ProcessStat
   return true;
 }
 
+/// If a task has killed this node's predecessor, it would kill this process too, which has not seen the earlier losses.
+/// So it stays away until the run has committed a step, or cannot without it.
+void wait_for_next_commit(const NodeConfig& config, const std::string& secret, ProcessState& state) {
+  std::vector<Address> peers = config.join_addresses;
+  std::erase(peers, config.advertised_address);
+  peers.resize(std::min(peers.size(), kMaxQueryCount));
+  ClientConnection connection(secret);
+  std::optional<Step> first_step;
+  for (; !state.signal_latch.poll_signal(); std::this_thread::sleep_for(300ms)) {
+    std::optional<Step> step;
+    for (const auto& reply :
+         connection.call_all(peers, StatusRequest{}, kQueryTimeout, [](const auto&) { return false; })) {
+      if (reply && (reply->status.state == RunState::kRunning || reply->status.state == RunState::kRecovering))
+        step = std::max(step, std::optional(reply->status.committed_step));
+    }
+    if (!step || *step > first_step.value_or(*step)) return;
+    first_step = first_step.value_or(*step);
+  }
+}
+
 std::string format_exit_message(const NodeConfig& config, const HostOutcome& outcome) {
   return fmt::format("{}: {}\n", outcome.exit_code == ExitCode::kFailed ? "error" : config.name, outcome.reason);
 }
@@ -180,6 +201,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
 
   NodeOptions options = build_node_options(config.run, workload, identity);
   options.control.settings_request = config.run.settings;
+  options.recovery_timeouts.recomputation_delay = from_seconds(config.process.recomputation_delay_s);
   options.default_final_step = {workload.application->get_step_count()};
   options.adopt_settings = [&](const SettingMap& settings) {
     const bool needs_restart = adopt_settings({.assumed = settings, .is_resume = true}, config.run);
@@ -210,6 +232,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   supervisor.start();
   endpoint_file.finish_start();
   HostOutcome outcome = host.run();
+  report_to_watchdog(false);
   // After an eviction, the next incarnation continues the drain.
   config.is_draining |= service.is_draining();
   shutdown_deadline = start_shutdown_deadline(config, outcome);
@@ -343,6 +366,7 @@ ExitCode end_process(const NodeConfig& config, ProcessState& state, const HostOu
 
 ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory& create_application) {
   ignore_broken_pipes();
+  if (arguments.restarts_after_death) run_under_watchdog({.hang = from_seconds(arguments.hang_timeout_s)});
   ProcessState state;
   NodeConfig config = arguments;
   CallTable::record_calls_in(config.call_table_descriptor);
@@ -352,6 +376,10 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   if (config.listen_address.empty()) {
     if (!is_slurm_task()) throw_error("--listen and --join are required, unless srun starts the nodes");
     apply_slurm_environment(config);
+  }
+  if (take_restart_mark()) wait_for_next_commit(config, secret, state);
+  if (state.is_reexecuted) {
+    if (const auto outcome = wait_for_writable_directory(config, state)) return end_process(config, state, *outcome);
   }
   apply_default_memory_budget(config.run, config.data_directory, 1);
   warn_if_cores_are_shared(config);
@@ -399,9 +427,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
     outcome = run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
-    // `run` takes a node that fails after the end of the run for a failure of the invocation.
-    if (outcome.is_restart && !config.is_in_local_cluster)
-      outcome = wait_for_writable_directory(config, state).value_or(outcome);
+    if (outcome.is_restart) outcome = wait_for_writable_directory(config, state).value_or(outcome);
     if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
       config.is_new_run = false;
       continue;

@@ -8,6 +8,7 @@
 #include "observability/timeline_file.h"
 #include "platform/blocking_call.h"
 #include "supervisor/exit_deadlines.h"
+#include "supervisor/node_watchdog.h"
 #include "supervisor/slurm.h"
 
 #include "archive/archive_state.h"
@@ -35,7 +36,8 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       service_(service),
       setup_time_(std::chrono::steady_clock::now() - state.start_time),
       wall_timer_(host.get_event_loop(), [this] { request_stop(kWallTimeStopReason); }),
-      activity_timer_(host.get_event_loop(), [this] { report_activity(); }) {
+      activity_timer_(host.get_event_loop(), [this] { report_activity(); }),
+      progress_timer_(host.get_event_loop(), [this] { check_progress(); }) {
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
                             [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
@@ -50,6 +52,7 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
 }
 
 void NodeSupervisor::start() {
+  check_progress();
   if (state_.stop_reason) return request_stop(*state_.stop_reason);
   if (const std::optional<int> signal_number = state_.signal_latch.poll_signal()) {
     return request_stop(describe_stop_signal(config_.name, *signal_number));
@@ -78,7 +81,10 @@ void NodeSupervisor::on_status_change() {
     state_.stop_heartbeat.start_updates();
     if (state_.end_totals.step_count == 0) state_.end_totals = telemetry_.get_totals();
   }
-  const std::string summary = fmt::format("{} {}", static_cast<int>(status.state), status.reason);
+  // The reason of a running node is the progress of a recomputation, which changes with every step.
+  const bool has_progress = status.state == RunState::kRunning && !status.reason.empty();
+  const std::string summary =
+      has_progress ? "recomputing" : fmt::format("{} {}", static_cast<int>(status.state), status.reason);
   if (std::exchange(printed_status_, summary) == summary || has_ended(status.state)) return;
   std::fputs(fmt::format("{}: {}\n", config_.name, format_status(status)).c_str(), stderr);
 }
@@ -94,6 +100,21 @@ void NodeSupervisor::report_activity() {
   const bool is_paused = node_.get_control().get_status().state == RunState::kPaused;
   if (is_paused || is_activity_reporter_) state_.stop_heartbeat.report_activity(is_paused);
   activity_timer_.start(kActivityReportInterval);
+}
+
+void NodeSupervisor::check_progress() {
+  progress_timer_.start(kActivityReportInterval);
+  report_to_watchdog(true);
+  if (config_.process.max_pause_s == 0 || state_.stop_reason || state_.end_status) return;
+  const RunStatus status = node_.get_control().get_status();
+  if (status.state == RunState::kRunning) state_.paused_time = {};
+  if (status.state != RunState::kPaused) return;
+  // Counts intervals instead of reading a clock, so that a suspension of the job does not expire the limit.
+  state_.paused_time += kActivityReportInterval;
+  if (state_.paused_time <= from_seconds(config_.process.max_pause_s)) return;
+  state_.stop_heartbeat.report_expired_pause();
+  request_stop(
+      fmt::format("{} has been paused for the --max-pause of {:g} s", config_.name, config_.process.max_pause_s));
 }
 
 void NodeSupervisor::complete_invocation(const std::function<void()>& callback) {

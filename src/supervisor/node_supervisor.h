@@ -29,6 +29,8 @@ class NodeSupervisor final : public NodeObserver {
   void request_stop(const std::string& reason);
   /// Repeats until this node stops, so that a node that has stopped alone does not end the batch job.
   void report_activity();
+  /// Repeats. Reports to the watchdog, and enforces --max-pause.
+  void check_progress();
   void complete_invocation(const std::function<void()>& callback);
   /// Nothing without --wall-time.
   [[nodiscard]] std::optional<TimePoint> find_exit_deadline() const;
@@ -54,6 +56,7 @@ class NodeSupervisor final : public NodeObserver {
   bool is_activity_reporter_ = true;
   Timer wall_timer_;
   Timer activity_timer_;
+  Timer progress_timer_;
 };
 
 }  // namespace nudge

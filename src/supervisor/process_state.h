@@ -38,6 +38,7 @@ struct ProcessState : ImageState {
   /// The end of the run as an incarnation has seen it, and that incarnation's measurements.
   std::optional<RunStatus> end_status;
   RunTotals end_totals;
+  Duration paused_time{};           ///< Since the run was last running.
   bool is_archive_settled = false;  ///< The cluster has completed the archive, or has given up.
 };
 

@@ -21,6 +21,7 @@ namespace {
 /// Below Linux's ephemeral ports, with room for 2,000 tasks on a host.
 constexpr std::uint64_t kFirstPort = 20000;
 constexpr std::uint64_t kBasePortCount = 10000;
+constexpr double kDefaultMaxPauseSeconds = 600;
 
 std::string get_variable(const char* name) {
   const char* value = std::getenv(name);
@@ -139,6 +140,21 @@ void set_slurm_addresses(NodeConfig& config, const std::vector<std::uint64_t>& t
       task_counts.size() == 1 && is_listed_host ? config.advertised_address : add_port("0.0.0.0", own_task);
 }
 
+/// "RACK/" for the lowest switch or block above this host, or empty without a topology plugin.
+std::string find_rack_prefix() {
+  const char* address = std::getenv("SLURM_TOPOLOGY_ADDR");
+  const char* pattern = std::getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
+  if (address == nullptr || pattern == nullptr) return {};
+  const std::vector<std::string> names = absl::StrSplit(address, '.');
+  const std::vector<std::string> types = absl::StrSplit(pattern, '.');
+  std::string prefix;
+  // A host name at the end may have dots too.
+  for (std::size_t index = 0; index < std::min(names.size(), types.size()); ++index) {
+    if (types[index] != "node" && !names[index].empty()) prefix = names[index] + "/";
+  }
+  return prefix;
+}
+
 std::uint64_t get_allocated_memory_mib() {
   const std::uint64_t size_mib =
       std::max(get_number_or_zero("SLURM_MEM_PER_NODE"),
@@ -166,7 +182,8 @@ void apply_slurm_environment(NodeConfig& config) {
   const std::string task_name = get_task_name();
   config.data_directory /= task_name;
   if (config.name.empty()) config.name = task_name;
-  if (config.failure_domain.empty()) config.failure_domain = get_variable("SLURMD_NODENAME");
+  if (config.failure_domain.empty()) config.failure_domain = find_rack_prefix() + get_variable("SLURMD_NODENAME");
+  if (is_restartable_step() && config.process.max_pause_s == 0) config.process.max_pause_s = kDefaultMaxPauseSeconds;
   if (config.run.node_count == 0)
     config.run.node_count = static_cast<std::uint32_t>(get_number("SLURM_STEP_NUM_TASKS"));
   if (!config.has_worker_count && std::getenv("SLURM_CPUS_PER_TASK") != nullptr) {

@@ -17,6 +17,7 @@ constexpr std::chrono::seconds kHeartbeatTimeout{20};
 constexpr std::chrono::seconds kReadTimeout{60};
 constexpr const char* kRunningSuffix = "-running";
 constexpr const char* kPausedSuffix = "-paused";
+constexpr const char* kExpiredSuffix = "-expired";
 
 /// Opening the file refreshes the cache of an NFS client. On a full file system only the modification time changes.
 std::string read_heartbeat(const std::filesystem::path& path) {
@@ -57,6 +58,10 @@ void StopHeartbeat::report_activity(bool is_paused) {
       if (const char* due_suffix = pending_suffix->exchange(nullptr)) write_if_unchanged(path + due_suffix, last_value);
     }
   }).detach();
+}
+
+void StopHeartbeat::report_expired_pause() const {
+  if (!path_.empty()) std::thread([path = path_.string() + kExpiredSuffix] { std::ofstream{path}; }).detach();
 }
 
 void StopHeartbeat::start_updates() {

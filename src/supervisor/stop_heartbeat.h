@@ -20,6 +20,8 @@ class StopHeartbeat {
   [[nodiscard]] bool is_enabled() const { return !path_.empty(); }
   /// Makes a thread update the file of the running or paused nodes once. Does not block. Requires is_enabled().
   void report_activity(bool is_paused);
+  /// Tells the job script that the run stops because of --max-pause. Does not block.
+  void report_expired_pause() const;
   /// Keeps the file of the stopping nodes changing, from a thread. Later calls do nothing.
   void start_updates();
   /// Ends this node's updates, and blocks until all other stopping nodes have ended theirs, or are dead or frozen.

@@ -73,7 +73,7 @@ void DiskInspector::add_disks_of(const Incarnation& incarnation, DiskSet& set) c
 }
 
 std::string DiskInspector::find_shortage(const DiskSet& set, const std::vector<Step>& steps, std::size_t copy_count,
-                                         std::size_t domain_count) const {
+                                         std::size_t domain_count, bool counts_racks) const {
   OfflineReader reader(set.get_disks());
   for (const Step step : steps) {
     std::map<std::pair<PatchId, Hash128>, std::set<MachineIndex>> owners;
@@ -86,7 +86,10 @@ std::string DiskInspector::find_shortage(const DiskSet& set, const std::vector<S
       const std::set<MachineIndex>& holders = owners[record];
       if (holders.contains(DiskSet::kArchiveOwner)) continue;
       std::set<std::string> domains;
-      for (const MachineIndex index : holders) domains.insert(cluster_.get_options().get_failure_domain(index));
+      for (const MachineIndex index : holders) {
+        const Member member{.failure_domain = cluster_.get_options().get_failure_domain(index)};
+        domains.emplace(counts_racks ? member.get_rack() : member.failure_domain);
+      }
       if (holders.size() >= copy_count && domains.size() >= domain_count) continue;
       return fmt::format("patch {} of step {} is intact only on the disks [{}], in {} failure domain(s)", record.first,
                          step, fmt::join(holders, ", "), domains.size());

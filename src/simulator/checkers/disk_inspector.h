@@ -52,9 +52,9 @@ class DiskInspector final : public ClusterObserver {
   void add_undamaged_disks(DiskSet& set) const;
 
   /// Describes the first record of `steps` that `set` has intact on fewer than `copy_count` machines, or in fewer than
-  /// `domain_count` failure domains. Empty if there is none.
+  /// `domain_count` failure domains, which are hosts or racks. Empty if there is none.
   [[nodiscard]] std::string find_shortage(const DiskSet& set, const std::vector<Step>& steps, std::size_t copy_count,
-                                          std::size_t domain_count = 0) const;
+                                          std::size_t domain_count = 0, bool counts_racks = false) const;
   /// Describes the first of the ascending `steps` whose commit `set` has intact on fewer than `copy_count` machines.
   /// Empty if there is none. It replays each control.log, so it is too slow for every commit.
   [[nodiscard]] static std::string find_commit_shortage(const DiskSet& set, const std::vector<Step>& steps,

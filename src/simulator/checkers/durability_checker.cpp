@@ -64,8 +64,9 @@ void DurabilityChecker::check_repair() {
     std::erase_if(members, [&](const Member& member) { return broken_addresses.contains(member.address); });
     set.add_volume(DiskSet::kArchiveOwner, simulator.get_archive());
     const std::vector<Step> steps = inspector_.list_saved_steps();
-    std::string shortage =
-        inspector_.find_shortage(set, steps, kRequiredCopyCount, count_available_domains(View({}, {}, members)));
+    const View view({}, {}, members);
+    std::string shortage = inspector_.find_shortage(set, steps, kRequiredCopyCount, count_available_domains(view),
+                                                    view.get_rack_layout() == RackLayout::kUsable);
     if (shortage.empty()) shortage = DiskInspector::find_commit_shortage(set, steps, kRequiredCopyCount);
     if (shortage.empty()) return;
     if (simulator.get_time() > deadline)

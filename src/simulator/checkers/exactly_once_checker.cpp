@@ -31,7 +31,10 @@ void ExactlyOnceChecker::record_execution(const Machine& machine, NodeId executo
     report_violation("in epoch {}, {} runs kernel {} ({}) of stage {} of patch {} in step {}, {}", view->get_epoch(),
                      machine.get_name(), task.kernel, task.argument, task.stage_index, task.patch, task.step, problem);
   };
-  if (!applied_counts_.empty() && task.step <= applied_counts_.rbegin()->first) return report("which is acknowledged");
+  const RecoveryPoint& point = SimulatedCluster::find_node(machine)->get_control().get_recovery_point();
+  const bool is_recomputed = point.recomputation && task.step > point.checkpoint.step;
+  if (!is_recomputed && !applied_counts_.empty() && task.step <= applied_counts_.rbegin()->first)
+    return report("which is acknowledged");
   const auto expected = expected_.task_counts.find(task);
   if (expected == expected_.task_counts.end()) return report("which the reference does not run");
   std::vector<NodeId>& executors = executors_[task];

@@ -10,9 +10,9 @@
 namespace nudge {
 
 /// Records which incarnation runs each task in place. It may run so again only after that incarnation has left the
-/// view, and never once its step is acknowledged. Loans and audits run on private copies, which change nothing by
-/// themselves. The commits must account for each compute task once, whether it ran in place or a copy's result was
-/// applied.
+/// view, and never once its step is acknowledged, except in a logged recomputation. Loans and audits run on private
+/// copies, which change nothing by themselves. The commits must account for each compute task once, whether it ran in
+/// place or a copy's result was applied.
 class ExactlyOnceChecker final : public Checker {
  public:
   ExactlyOnceChecker(const SimulatedCluster& cluster, const ExpectedRun& expected)

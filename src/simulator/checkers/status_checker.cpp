@@ -71,7 +71,8 @@ void StatusChecker::check_redundancy(const Machine& machine, Observation& observ
   DiskSet set;
   inspector_.add_member_disks(*observation.view, set);
   set.add_volume(DiskSet::kArchiveOwner, cluster_.get_simulator().get_archive());
-  std::string shortage = inspector_.find_shortage(set, steps, counts.first, counts.second);
+  std::string shortage = inspector_.find_shortage(set, steps, counts.first, counts.second,
+                                                  observation.view->get_rack_layout() == RackLayout::kUsable);
   if (shortage.empty() && verified_step == Step{}) {
     // The later commits are on the voters, which may be members of a later epoch only.
     std::erase_if(steps, [&](Step step) { return step > observation.view->get_base_step(); });

@@ -5,6 +5,7 @@
 
 #include "simulator/checkers/paused_stop_checker.h"
 #include "simulator/testing/disk_faults.h"
+#include "simulator/testing/lost_records.h"
 #include "simulator/testing/machine_turnover.h"
 #include "simulator/testing/paused_stop.h"
 #include "stencil/application.h"
@@ -162,6 +163,20 @@ FaultScenario generate_disk_fault_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_lost_records_scenario(std::uint64_t seed) {
+  FaultScenario scenario = generate_fault_scenario(seed);
+  SeededRandom random(mix_bits(seed + 5));
+  scenario.has_lost_records = true;
+  scenario.simulation.faults = {};
+  // Steps that last long enough for the loss to precede the next commit.
+  scenario.cost_scale = std::max(scenario.cost_scale, 10.0);
+  ClusterOptions& cluster = scenario.simulation.cluster;
+  cluster.node_count = std::max<std::size_t>(cluster.node_count, random.draw_integer(8, 12));
+  cluster.machine.has_archive = random.draw_boolean(0.4);
+  if (random.draw_boolean(0.5)) cluster.node.recovery_timeouts.recomputation_delay = random.draw_log_uniform(1ms, 60s);
+  return scenario;
+}
+
 FaultScenario generate_paused_stop_scenario(std::uint64_t seed) {
   SeededRandom random(~seed);
   FaultScenario scenario{
@@ -213,6 +228,8 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   if (scenario.turnover_event_count > 0)
     run_machine_turnover(run, scenario.turnover_event_count, scenario.simulation.cluster.simulator.seed);
   if (scenario.has_disk_faults) inject_disk_faults(run, scenario.simulation.cluster.simulator.seed);
+  const std::uint64_t seed = scenario.simulation.cluster.simulator.seed;
+  if (scenario.has_lost_records && scenario.resumed_step_count == 0) run_record_loss(run, expected, seed);
   std::vector<Step> stop_steps;
   if (scenario.has_paused_stop) stop_steps = run_paused_stop(run, expected, scenario.simulation.cluster.simulator.seed);
   run.run_until_finished();
@@ -220,6 +237,7 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   if (scenario.resumed_step_count > 0) {
     apply_settings_change(scenario.settings_change, final_step, run.get_cluster());
     run.get_fault_injector().restart_cluster();
+    if (scenario.has_lost_records) run_record_loss(run, expected, seed);
     run.run_until_finished();
   }
   return run.get_cluster().get_simulator().get_event_count();

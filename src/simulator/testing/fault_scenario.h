@@ -19,6 +19,7 @@ struct FaultScenario {
   std::size_t turnover_event_count = 0;  ///< See run_machine_turnover.
   bool has_disk_faults = false;          ///< See inject_disk_faults.
   bool has_paused_stop = false;          ///< See run_paused_stop.
+  bool has_lost_records = false;         ///< See run_record_loss. With a resume, it follows that.
 };
 
 [[nodiscard]] FaultScenario generate_fault_scenario(std::uint64_t seed);
@@ -28,6 +29,8 @@ struct FaultScenario {
 [[nodiscard]] FaultScenario generate_disk_fault_scenario(std::uint64_t seed);
 /// A tiny workload with an archive, whose run pauses, is stopped and is resumed.
 [[nodiscard]] FaultScenario generate_paused_stop_scenario(std::uint64_t seed);
+/// A scenario of generate_fault_scenario on at least 8 nodes, with the faults of run_record_loss instead of its own.
+[[nodiscard]] FaultScenario generate_lost_records_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.

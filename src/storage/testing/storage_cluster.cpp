@@ -93,6 +93,13 @@ class StorageCluster::TestNode final : public ControlPlane {
     report_failure("StorageCluster has no reductions");
   }
   [[nodiscard]] std::span<const ReductionResult> get_pending_reductions() const override { return {}; }
+  [[nodiscard]] const RecoveryPoint& get_recovery_point() const override { return log_.recovery_point; }
+  void propose_checkpoint(Epoch epoch, CommitRecord checkpoint) override {
+    if (epoch == log_.epoch) cluster_.update_log([&](SharedLog& log) { log.recovery_point.checkpoint = checkpoint; });
+  }
+  void propose_rewind(Epoch /*epoch*/, RecoveryPoint /*point*/) override {
+    report_failure("StorageCluster has no recovery");
+  }
   void report_pause(Epoch epoch, const std::string& source, const std::string& reason) override {
     if (epoch != log_.epoch) return;
     log_.pause_reasons[source] = reason;

@@ -17,6 +17,7 @@ struct SharedLog {
   RunSettings settings{.final_step = {1'000'000}};
   Variables variables;
   std::vector<CommitRecord> commits;
+  RecoveryPoint recovery_point;
   Epoch epoch;
   RunState state = RunState::kRunning;
   std::string failure;

@@ -1,0 +1,150 @@
+// A run that has lost all copies of a record computes its steps again.
+#include <gmock/gmock.h>
+
+#include "archive/offline_reader.h"
+#include "simulator/testing/lost_records.h"
+#include "stencil/application.h"
+
+namespace nudge {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class RecomputationTest : public testing::Test {
+ protected:
+  RecomputationTest() {
+    options_.cluster.node_count = 9;
+    get_settings().final_step = {40};
+  }
+
+  RunSettings& get_settings() { return options_.cluster.node.control.settings; }
+  SimulatedCluster& get_cluster() { return run_->get_cluster(); }
+  Simulator& get_simulator() { return get_cluster().get_simulator(); }
+  RunStatus get_status() {
+    const std::vector<Machine*> machines = get_cluster().list_running_machines();
+    return machines.empty() ? RunStatus{} : SimulatedCluster::find_node(*machines[0])->get_control().get_status();
+  }
+  bool wait_for_reason(const std::string& text) {
+    return get_simulator().run_until([&] { return get_status().reason.find(text) != std::string::npos; }, 120s);
+  }
+
+  void run_to_step(Step step) {
+    expected_ = compute_expected_run(*application_, get_settings().final_step, get_settings().commit_interval);
+    run_ = std::make_unique<SimulationRun>(*application_, options_);
+    run_->add_checkers(expected_);
+    run_->start();
+    ASSERT_TRUE(get_simulator().run_until([&] { return get_cluster().get_acknowledged_step() >= step; }, 120s));
+  }
+  void lose_records(Step step) {
+    run_to_step(step);
+    SeededRandom random(1);
+    lost_machines_ = cut_power_of_replica_set(get_cluster(), random);
+    ASSERT_EQ(lost_machines_.size(), 3);
+  }
+  void erase_lost_disks() {
+    for (Machine* machine : lost_machines_) {
+      run_->record_data_loss(*machine);
+      machine->get_volume().files.clear();
+    }
+  }
+  Step wait_for_source_step() {
+    EXPECT_TRUE(wait_for_reason("computing lost steps again")) << get_cluster().describe_nodes();
+    return find_recomputation(get_cluster()).value_or(Recomputation{.source_step = {999}}).source_step;
+  }
+
+  std::shared_ptr<const Application> application_ =
+      stencil::create_application(stencil::parse_workload("mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
+                                                          "cost = {min_ms = 10.0, max_ms = 20.0}"),
+                                  9);
+  SimulationOptions options_;
+  ExpectedRun expected_;
+  std::unique_ptr<SimulationRun> run_;
+  std::vector<Machine*> lost_machines_;
+};
+
+TEST_F(RecomputationTest, RestoresEverySavedStepFromTheInitialStateAfterAMinute) {
+  lose_records({20});
+  erase_lost_disks();
+  const Duration loss_time = get_simulator().get_time();
+  ASSERT_TRUE(wait_for_reason("After 60 s, it computes the step again"));
+  EXPECT_EQ(wait_for_source_step(), Step{0});
+  EXPECT_NEAR(to_seconds(get_simulator().get_time() - loss_time), 67, 7);
+  EXPECT_TRUE(wait_for_reason("step 10 of 20 is verified and stored"));
+  EXPECT_EQ(get_status().committed_step, Step{20});
+  run_->run_until_finished();
+}
+
+TEST_F(RecomputationTest, StartsFromTheNewestArchivedStep) {
+  options_.cluster.machine.has_archive = true;
+  get_settings().keep_every = 8;
+  lose_records({22});
+  erase_lost_disks();
+  EXPECT_EQ(wait_for_source_step(), Step{16});
+  run_->run_until_finished();
+}
+
+TEST_F(RecomputationTest, ReplacesRecordsOfWhichEveryCopyIsCorrupt) {
+  get_settings().keep_last = 1;
+  run_to_step({20});
+  for (Machine* machine : get_cluster().list_running_machines()) {
+    machine->kill();
+    run_->record_data_loss(*machine);
+    for (auto& [name, file] : machine->get_volume().files) {
+      if (!is_segment_name(name)) continue;
+      for (std::uint64_t offset = file.get_size_bytes() / 2; offset < file.get_size_bytes(); offset += 700)
+        file.corrupt_byte(offset);
+    }
+  }
+  for (MachineIndex index = 0; index < 9; ++index) get_simulator().get_machine(index).restart();
+  EXPECT_LT(wait_for_source_step(), Step{20});
+  run_->run_until_finished();
+}
+
+TEST_F(RecomputationTest, UsesTheCopiesIfTheyReturn) {
+  lose_records({30});
+  ASSERT_EQ(wait_for_source_step(), Step{0});
+  run_->run_for(200ms);
+  for (Machine* machine : lost_machines_) get_cluster().start_node(*machine);
+  Step verified_step;
+  while (find_recomputation(get_cluster())) {
+    for (Machine* machine : get_cluster().list_running_machines()) {
+      const RecoveryPoint& point = SimulatedCluster::find_node(*machine)->get_control().get_recovery_point();
+      verified_step = std::max(verified_step, point.checkpoint.step);
+    }
+    run_->run_for(100ms);
+  }
+  EXPECT_LT(verified_step, Step{25});
+  run_->run_until_finished();
+}
+
+TEST_F(RecomputationTest, DifferentResultFailsTheRunAndIsNeverStored) {
+  lose_records({3});
+  const auto other = stencil::create_application(
+      stencil::parse_workload("seed = 99\nmesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
+                              "cost = {min_ms = 10.0, max_ms = 20.0}"),
+      9);
+  struct Replacement final : ClusterObserver {
+    void on_node_start(Machine& /*machine*/, NodeEnvironment& environment) override { environment.application = other; }
+    const Application* other = nullptr;
+  } replacement;
+  replacement.other = other.get();
+  get_cluster().add_observer(replacement);
+  ASSERT_TRUE(wait_for_reason("differs from its commit"));
+  get_simulator().run_for(10s);
+  EXPECT_THAT(get_cluster().find_failure_reason(), HasSubstr("step 1 was computed again and differs"));
+  DiskSet set;
+  for (MachineIndex index = 0; index < 9; ++index)
+    set.add_volume(index, get_simulator().get_machine(index).get_volume());
+  for (std::uint64_t step = 1; step <= 3; ++step) {
+    OfflineReader reader(set.get_disks());
+    for (std::size_t index = 0; index < 9; ++index) {
+      for (const RecordSummary& record : reader.list_intact_records(index, {step}))
+        EXPECT_EQ(record.hash, expected_.steps.at({step}).patch_hashes.at(record.patch));
+    }
+  }
+  run_.reset();
+}
+
+}  // namespace
+}  // namespace nudge

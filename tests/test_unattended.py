@@ -1,0 +1,76 @@
+"""A run that needs no operator: lost records, killed and hung nodes, and a pause that does not end."""
+
+import ctypes
+import os
+import signal
+from pathlib import Path
+
+from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, ProcessGroup, compute_reference,
+                             get_status, run_nudge, wait_until)
+from test_reported_state import NodeProcesses
+
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+
+
+def get_watched_pid(watchdog: BackgroundProcess) -> int:
+    pid = watchdog.process.pid
+    return int(wait_until(lambda: Path(f"/proc/{pid}/task/{pid}/children").read_text().split(), "a node runs")[0])
+
+
+def test_run_continues_after_the_loss_of_a_replica_set(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 9)
+    cluster.start_nodes(range(9), "--nodes", 9, "--recompute-after", 2)
+    cluster.wait_until_running(10)
+    watch = processes.start_nudge("watch", *cluster.location)
+    watch.wait_for_lines(10)
+    # A replica set is a third of the ring apart. This one has at most 2 of the 5 voters.
+    for index in (1, 4, 7):
+        cluster.nodes[index].process.send_signal(signal.SIGSTOP)
+    for index in (1, 4, 7):
+        cluster.kill_node(index)
+    cluster.nodes[0].wait_for_stderr("computing lost steps again from step 0")
+    cluster.wait_until_running(get_status(*cluster.location)["committed_step"] + 5)
+    cluster.stop_run()
+    lines = watch.wait_for_exit()
+    assert lines == compute_reference(SMALL_WORKLOAD, 1, len(lines))
+    run_nudge("verify", "--data-dir", *(cluster.get_directory(index) for index in (0, 2, 3, 5, 6, 8)))
+
+
+def test_killed_node_is_restarted_three_times(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 4)
+    cluster.start_nodes(range(4), "--nodes", 4, "--keep-last", 2, "--restart")
+    for _ in range(4):
+        cluster.wait_until_running()
+        os.kill(get_watched_pid(cluster.nodes[3]), signal.SIGKILL)
+        wait_until(lambda: len(get_status(*cluster.location)["nodes"]) == 3, "the node is evicted")
+    node = cluster.nodes.pop(3)
+    node.wait_for_exit(128 + signal.SIGKILL)
+    assert node.read_stderr().count("is started again") == 3
+    cluster.nodes[0].process.send_signal(signal.SIGTERM)
+    cluster.wait_for_exits(EXIT_RESUMABLE)
+
+
+def test_node_with_a_hung_main_thread_is_restarted(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(3), "--nodes", 3, "--keep-last", 2, "--restart", "--hang-timeout", 5)
+    step = cluster.wait_until_running()["committed_step"]
+    pid = get_watched_pid(cluster.nodes[2])
+    # Stops the main thread alone, which the watchdog cannot tell from an endless loop.
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        assert ctypes.CDLL(None).ptrace(request, pid, None, None) == 0
+    cluster.nodes[2].wait_for_stderr("main thread has hung for 5 s")
+    while not os.WIFSIGNALED(os.waitpid(pid, 0)[1]):
+        pass
+    cluster.nodes[2].wait_for_stderr("is started again")
+    cluster.wait_until_running(max(step, get_status(*cluster.location)["committed_step"]) + 5)
+
+
+def test_paused_run_stops_after_the_maximum_pause(processes: ProcessGroup, data_directory: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 3)
+    cluster.start_nodes(range(3), "--nodes", 3, "--max-pause", 8)
+    cluster.wait_until_running()
+    cluster.kill_node(2)
+    node = cluster.nodes[0]
+    cluster.wait_for_exits(EXIT_RESUMABLE)
+    assert "has been paused for the --max-pause of 8 s" in node.read_stderr()
