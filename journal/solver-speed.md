@@ -24,152 +24,95 @@ A step of blob has 37,800 tasks and 114,000 messages for 526 patches. So the *nu
 their arithmetic. No routine of the solvers has more than 6% in either program. `reference` overstates the copies: 8% of blob is the
 backup of written blocks for task replay, which `run` limits to 4 KiB in short tasks.
 
-## Design
-
-Only step 1 is built; see [Results](#results). Each step can be merged alone, in this order. **All gains here are estimates.**
-
-| step | changes digests | needs | estimated gain |
-|---|---|---|---|
-| 1. Send a gather's reply at once | no | | blob 10 to 20% on several nodes |
-| 2. Split setup from solve | no | | none, but see its test |
-| 3. Share a setup within a step | no | 2 | blob 4%, edge 7% of the work |
-| 4. Cache blocks in the runtime | no | | none |
-| 5. Keep a setup between steps | no | 2, 4 | with 3: blob 8%, edge 13%; root's time halved |
-| 6. Skip the survey's round trip | no | 5 | 2 of about 8 round trips a step of blob |
-| 7. Extrapolate the guess | yes | | blob 1.3 to 2 times |
-| 8. Several roots for Fourier modes | no | | edge's root has 1/8 to 1/64 of the work |
-| 9. A coarse grid on two tiers | yes, on large meshes | 2 | a step on 2,000 nodes from 4.7 to about 2 times that on 64 |
-
-### The rule for caches
+## Kept setups
 
 A task's outputs, *including its messages and the tasks of later stages*, must be functions of committed state and received messages.
 Recovery runs a patch again on another node, with an empty cache, and its neighbors keep the messages of the first run. So a protocol in
-which a patch with a cold cache asks for more data is wrong, although it is the obvious one. Two kinds of data follow:
+which a patch with a cold cache asks for more data is wrong, although it is the obvious one.
 
-- **Committed setup** is in persistent blocks. The protocol may depend on it. It costs storage once per change, since only written
-  chunks are stored again.
-- **Cached setup** is a pure function of the patch's own committed setup and operands. A miss recomputes it locally, with the same code.
+| option | verdict |
+|---|---|
+| Commit the neighbors' conductances and the root's records, name them by a hash, and add a block lifetime for caches to the runtime | The first design. It could omit setup data from messages. But it needs three mechanisms, stores a setup per patch, and trusts a hash for equality. Not built. |
+| Commit the whole hierarchy | A move becomes up to 4 times larger. Not built. |
+| **Send the same messages as without a cache, and memoize the pure functions behind them** (`SetupCache`) | Nothing is committed, and the runtime is unchanged. Keys are compared byte for byte. |
 
-| data | size for a patch of n^2 cells | kind |
+I had rejected a map in the operation as hidden state. What makes it safe is that the key is the complete input, and not the patch id. It
+also has a gain that blocks lack: with numbers as a and b, all inner patches of a level share one setup, also with other solves, and a
+patch that has moved finds it ready. The price is that setup data is still sent in each solve that runs a cycle, and that fields as
+coefficients are copied and compared in each task that needs the setup.
+
+The cache has one slot per patch, operation and kind, and drops those that 4 steps have not used. Coefficients that change in every solve
+would fill all slots in vain, so a patch keeps only the latest of those.
+
+Microseconds per patch of 64^2 in `blob`, on 3 nodes of 5 workers of a shared machine, one run each:
+
+| task | before | after |
 |---|---|---|
-| a 128-bit hash of the discretized `Conductances`, and the regrid count | 24 bytes | committed |
-| the neighbors' side conductances at all levels (`pack_side_conductances`) | 8 n values | committed |
-| level extents, plane kinds, `mean_weights`, `is_stiff` | tens of bytes | committed |
-| on a root: the records of `pack_level_record`, or the coefficients of the `LineEnd`s | at most 4,096 cells, or 5 values per line end | committed |
-| `PatchHierarchy`; the eliminated `LineEquations` | up to 8 n^2 and 5 n^2 values; far less with equal rows | cached |
-| on a root: `GatheredLevel`'s system; `LineElimination` | some times the records | cached |
+| `coarsen` | 83 | 14 |
+| `connect` | 155 | 70, which now includes loading the source |
+| `survey`, without a prediction (from the Poisson benchmark) | 63 | 21 |
 
-A root that gathers all cells after a stall (`kMaxEarlyGatheredCellCount`) commits nothing, and repeats its setup as now.
+## The predicted guess
 
-### 1. Send a gather's reply at once
+`guess_history` keeps corrections, `solution - guess`, which unlike solutions need no knowledge of the Runge-Kutta stage. The survey
+computes the images of them and of the guess, and the root minimizes the residual over those vectors. That needs no timestep, and cannot be
+worse than the plain guess, whatever a regrid or a retry has done to the history. If the minimum is below the tolerance, the solve ends after
+one exchange and one round trip, and builds no hierarchy.
 
-A task that sends one tag to several patches answers a gather or relays the answer. All its receivers are idle until it arrives, while
-the sender goes on to its own updates. `RouteBatcher` can see this in the messages, so no API is needed.
+The design feared the storage, since blob's 3 fields become 7. But a solve without a cycle has a correction within the span of the old
+ones, so it writes nothing. Other solves replace only the vector whose removal would hurt least, which needs no counter. Corrections in
+`float` were rejected on paper: the operator amplifies their rounding by about 3e5 in `benchmark.toml`, to 2% of the residual.
 
-### 2. Split setup from solve
+| | round trips after the survey, before | with a history of 2 | largest difference from d32fc89 in n, w and phi, relative |
+|---|---|---|---|
+| `benchmark.toml`, 24 steps, 44 solves | 191 | 25 | 6e-12, 6e-11, 3e-6 |
+| a blob that develops over 700 steps, 1,396 solves | 4,956 | 1,559 | 3e-6, 4e-6, 7e-7 |
 
-A refactoring. Today the same loops handle coefficients and sources.
+The tolerance is 1e-5, and the meshes are equal. The developed blob took 27.1 and 14.3 ms a step on 3 nodes of a shared machine, with kept
+setups in both. The first case stores 101 MB a step instead of 78.
 
-- `EllipticOperation::discretize_problem` and `apply_wall_conditions` each become two functions: conductances, and sources with the
-  walls' offsets. The wall functions are still probed in every solve, since an offset belongs to the source.
-- `LineEquations::reduce_to_ends` becomes `factor_lines`, which also keeps each cell's `factor`, inverse pivot and `upper` from before
-  the backward pass, and `reduce_sources`. The latter must keep the order `(value - factor * previous) * inverse`, or digests change.
-- `LineEnd::source` moves to an array of its own, and `LineSystem` takes the sources in `compute_solution`. `bounds_` depends on the
-  sources, so it moves there too. Packing `LineElimination` with `ArrayPacker` makes it storable. Lines that need rotations keep no setup.
-- `survey_problem` sends two records: row sums and strengths, and then the source's norm, sums and bounds. `ConstantModes` keeps its
-  weights with the setup, and its constants with the source.
-- `connect_problem` no longer computes the guess's image; `start_test` and `end_test` already do that for a solution.
+## Relaxing the interfaces
 
-Test: the digests of `solvers_test` and of the examples, and `RandomSolve` with 2,000 seeds against the parent commit.
+A cycle's sweeps keep the ghost cells frozen. In a numpy model (periodic, 256^2 in patches of 32^2), exact sweeps need 8.6 cycles, and frozen
+ones 12.4, which more sweeps do not improve. After an exchange, both patches know the stale ghost cell's error on both sides, if the message
+also has that cell. So each can relax its own cell and predict its neighbor's, without a further message.
 
-### 3. Share a setup within a step
+| model | cycles to 1e-10 |
+|---|---|
+| frozen ghost cells | 12.4 |
+| relaxing only the own cells | 15.4 |
+| both cells, after every exchange | 9.7; but the image would need one more exchange, for the corners |
+| **both cells, except after the last exchange** | 10.4 |
+| both cells, but never at corners | 12.3 |
+| the chosen one with three sweeps | 10.1 |
+| the chosen one without the second exchange of the finest level | 15.5 |
 
-blob solves with one operator twice a step, and edge three times. `compile` groups the operations that have the same axes, result field,
-weighting and interpolation. A group shares its setup blocks, which have `Lifetime::kStep` and are left out of `clear_work_blocks`.
-Operands are functions, so equality is found at run time: each solve discretizes its coefficients (about 1% of blob), hashes them, and
-reports in its survey record whether the hash is that of the group's setup. If no patch differs, the reply says so, and stage 1 only
-exchanges the guess's traces. In the Fourier and line paths a patch whose hash is equal sends only sources, and the root keeps the rest
-per patch. Blocks of one step travel with a patch and are recomputed with it, so this needs nothing from the runtime.
+The Poisson benchmark at 2048^2 needs 11 cycles instead of 13, and a periodic cube 12 instead of 15. Faces between levels are not relaxed,
+and refined meshes gain at most one cycle. Of 1,500 random problems, all end as before, and they need 6,506 cycles instead of 6,759. Two
+refined ones with an anisotropy of 1e6 need 49 and 51 instead of 19 and 20.
 
-The stall paths (`kSurvey` after a cycle, `kOmitInterpolation`) build another hierarchy. They must clear the hash, or the next solve would
-start from a setup that it would not have chosen. New blocks change the ids of stored gather trees: reserve them after all others, and
-extend `tests/stored_runs`.
+**No gain: a smoother with explicit vectors.** It took 1.43 ns per cell instead of 1.75, and a variant for constant coefficients 1.72. That
+is 3 of the 130 us that a patch spends in a cycle. All arithmetic of a cycle takes 36 us in the cache. The rest is 21 passes over vectors
+that 64 patches per core have evicted, and the cold start of 7 tasks.
 
-### 4. Cache blocks in the runtime
+## Lines and Fourier planes
 
-A third lifetime, `kCache`: the block survives the step in the owner's memory, but is not stored, hashed or sent with a patch, and
-a node under memory pressure drops it between steps. Only tasks may read it, not `build_stage` or `finish_stage`. A lent task sees it empty.
-It starts with its key, the hash of its inputs, so a retry or a regrid cannot leave it stale. `reference --check` and the simulator drop
-caches at random, so that every existing comparison of digests tests the rule above.
+The survey of a Fourier plane took 55 ns per cell in `edge`, mostly to build and eliminate equations that never change, in scalar loops.
 
-Rejected: a map in the operation, by patch id. It is hidden state that needs locks, outlives moved patches, and escapes the memory bound.
-Also rejected: committing the whole hierarchy, which is simpler, but makes a move up to 4 times larger for variable coefficients.
+- A plane now has its own first stage, with a kept elimination, and writes its result there. A plane that needs multigrid pays one more
+  round trip.
+- `ConductingLines` eliminates row sums and conductances, so a pivot is never a difference. That needs none of the tridiagonal solver's
+  error estimates, and all loops run across lines. The root uses the same code unless lines branch. A record has at most 7 values per line
+  instead of 12, and 5 for a constant b.
+- The transform puts one line in each vector lane. It takes 1.35 to 1.55 ns per cell from 64 to 1,024 cells, with both transpositions. Packing
+  two lines into one complex transform was rejected, because a line of 1e20 would put its rounding errors into its partner. FFTW selects its
+  code by the processor, and Debian 12 has no pocketfft.
 
-### 5. Keep a setup between steps
+In `perf`, the direct solves took about a quarter of `edge`'s work, and now no function of theirs has more than 0.6%.
 
-The committed setup becomes persistent, like `TreeDiscovery`'s `neighbors_block_`, and is listed in `Program::cache_blocks` under a name
-with the operation's settings, so that `--from` drops it if they differ. A regrid gives new patches empty blocks. An unchanged patch
-includes its links in the hash, so only a changed mesh repeats the setup. `add_retry` need not restore the blocks, since the hash decides.
+## Earlier local changes
 
-Coefficients that change in every step would store a setup in every step. So a setup is committed only when a solve finds the same hash as
-the previous one, which is itself committed. A stored run of an earlier version has no such blocks, and simply starts with a setup.
-
-### 6. Skip the survey's round trip
-
-With a committed setup, a solve starts with the exchange of the guess, and sends the survey's record together with the guess's inner
-products. The root answers both, or orders a setup if a hash differs. It must also fall back if the scale index is not 0 or a plane has
-constant modes, because the guess's image then depends on the survey's reply.
-
-### 7. Extrapolate the guess
-
-`EllipticProblem::guess_history` (0 to 3; default 0, so programs that supply a guess keep it). Each solve in the program owns a hidden
-*persistent field* with the wall and the quadratic prolongation of its solution. As a field it follows regrids, retries, moves and `--from`
-with no new code. It holds the last corrections `solution - guess` of this solve, and the guess becomes the field's value plus their
-polynomial extrapolation: c1, 2 c1 - c2, or 3 c1 - 3 c2 + c3. Corrections, unlike solutions, need no knowledge of the Runge-Kutta stage.
-
-- Noise of the tolerance's size is amplified by 2, 4 or 8, and a changed dt or a regrid spoils the history. So the first stage computes
-  the images of the plain guess and of each correction, and the root minimizes the residual over them: a least-squares problem of at most
-  4 unknowns, with the inner products that `report_direction` already sends. This can never be worse than today's guess, and needs no dt.
-  It costs 3 more applications of the operator, about half a cycle's arithmetic, and no more messages.
-- Each correction is one more stored field: blob's records grow from 3 to 7 fields with a history of 2. With every step committed, that can
-  outweigh the gain. Measure both, and try corrections rounded to `float`, two to a value, which then need their own prolongation.
-- Inside `add_while` only the first iteration uses and updates the history. Direct solves ignore it.
-- Results change within the tolerance. Time a developed blob (700 steps), since the first steps flatter this.
-
-### 8. Several roots for Fourier modes
-
-Line solves already have up to 64 roots, each with a slice of the lines. A Fourier solve has one per component of the mesh, although
-its modes are independent too. Give `TreeDiscovery` the periodic axis as the slice axis, and send slice k of the modes to root k, while the
-survey stays on tree 0. A patch uses the replies only if tree 0 confirms that the modes are independent. Two things couple the slices
-today: `iterate_interpolation` stops on the largest change of all modes, and the test of the bounds needs all modes of an end. So meshes with
-faces between levels keep one root until both have a further round trip. For one long line, eliminate each subtree's inner ends on the way
-up; that is exact only without such faces, and changes the rounding.
-
-The transform is 0.6% of edge, so an FFT library would gain nothing there. For lengths with a large odd factor it is quadratic: add
-butterflies of radix 3 and 5, or pocketfft, which is a header and selects no code at run time.
-
-### 9. A coarse grid on two tiers
-
-`plan_levels` stops at one cell per patch, so above 4,096 patches the root's work grows with the mesh, and its messages do above 256. The
-gather tree then already has two tiers: about sqrt(P) leaders with contiguous ranges of ids, which are compact in space.
-
-1. Each leader keeps its group's gathered cells as one algebraic level, with the couplings that leave the group as a halo. `match_links`
-   names the patches at their other ends, and the setup's reply tells each leader their leaders.
-2. It coarsens them with the existing routines, interpolating only within the group, down to at most 4,096 / groups rows. Leaders exchange the
-   interpolation weights of their boundary rows once per level and setup, to form the Galerkin couplings between groups.
-3. A cycle restricts without smoothing on the way up, as the patches do, so the leader sends only its coarsest residual and image, and the
-   *sums* of its members' inner products. On the way down each level has one exchange between adjacent leaders, and Gauss-Seidel sweeps
-   with frozen halos.
-4. Above 65,536 patches, repeat with groups of 256 leaders.
-
-At 16,000 patches a leader then handles 126 records instead of the root 16,000, for two or three more latencies a cycle. The tree depends
-only on the mesh, so the result does not depend on the cluster. The risk is the convergence with interpolation that stops at group
-boundaries: first run all of it serially inside `GatheredLevel`, and go on only if `RandomSolve` and `conditioning_test.cpp` need at most 15%
-more cycles. Summing the inner products at the leaders, and forwarding one copy of a reply's common part, can be merged before the rest.
-
-## Results
-
-Step 1 and some local changes are built. Steps 2 to 9 are not. No change below alters a digest: each was compared with its parent, and
+No change below alters a digest: each was compared with its parent, and
 blob also over 200 steps.
 
 The machine had 32 cores and a load of 30 to 65, so times differ by 20% between equal runs. Instructions are those of `reference` under
@@ -223,7 +166,6 @@ program on the core API may send one tag to 26 neighbors from every patch, which
 once per stage. A node with several roots in one stage therefore hastens only the first reply, and a relay with few remote children none. A
 flag in `StageBuilder::sends` would be exact.
 
-### Against the goals
+## Against the goals
 
-The goals were 3.5 times for blob and 2.4 for edge on many cores, and 4 times BOUT++. On one core these changes give about 1.6 and 1.2.
-Neither the many-core suite nor BOUT++ was run. What remains of blob is mostly the solver and the cost of its tasks, which steps 3 to 7 address.
+[The serial parts](coarse-grid.md) have their own entry.

@@ -6,4 +6,5 @@ if(NOT TARGET nudge::nudge)
 endif()
 
 add_executable(blob blob.cpp main.cpp)
+set_source_files_properties(blob.cpp PROPERTIES COMPILE_OPTIONS "$<$<CONFIG:Release>:-O3>")
 target_link_libraries(blob PRIVATE nudge::nudge)

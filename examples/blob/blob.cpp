@@ -3,64 +3,39 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <vector>
 
 namespace blob {
 namespace {
 
 using namespace nudge::mesh;
 
-/// The E x B velocity through a face, from the potential at its two ends. Its discrete divergence is zero.
-double compute_face_velocity(const InputView& potential, const Index& face, int axis, double cell_size) {
-  const auto sum_across_face = [&](int distance) {
-    const Index cell = shift_index(face, 1 - axis, distance);
-    return potential(cell) + potential(shift_index(cell, axis, -1));
-  };
-  return (axis == 0 ? -1 : 1) * (sum_across_face(1) - sum_across_face(-1)) / (4 * cell_size);
-}
-
-/// Third-order upwind advection, and diffusion.
-double compute_face_flux(const InputView& state, int component, const Index& face, int axis, double velocity,
-                         double diffusion_speed) {
-  const auto get_value = [&](int distance) { return state(shift_index(face, axis, distance), component); };
-  const double from_lower = (5 * get_value(-1) + 2 * get_value(0) - get_value(-2)) / 6;
-  const double from_upper = (5 * get_value(0) + 2 * get_value(-1) - get_value(1)) / 6;
-  // A branch on the sign of `velocity` would keep the loop from vectorizing.
-  const double upward_velocity = 0.5 * (velocity + std::abs(velocity));
-  return upward_velocity * from_lower + (velocity - upward_velocity) * from_upper -
-         diffusion_speed * (get_value(0) - get_value(-1));
-}
-
-/// The fluxes through a patch's faces along `Axis`, divided by the cell size. Each is computed once for its two cells.
+/// Tabulates the flux of each component through the lower face of each cell along `Axis`, divided by the cell size:
+/// third-order upwind advection, and diffusion. Each is computed once for its two cells.
 template <int Axis>
-class FaceFluxes {
- public:
-  FaceFluxes(const Region& region, const InputView& plasma, const InputView& potential, double diffusivity)
-      : row_size_(region.get_geometry().patch_cells + 1), values_(kComponentCount * row_size_ * row_size_) {
-    const double dx = region.get_geometry().cell_size[0];
-    region.for_each_face(Axis, [&](const Index& face) {
-      const double velocity = compute_face_velocity(potential, face, Axis, dx);
-#pragma GCC unroll 2
-      for (int component = 0; component < kComponentCount; ++component) {
-        values_[get_offset(face, component)] =
-            compute_face_flux(plasma, component, face, Axis, velocity, diffusivity / dx) / dx;
-      }
-    });
-  }
-
-  /// Returns `rate` plus what enters `cell`, minus what leaves it.
-  [[nodiscard]] double add_inflow(double rate, const Index& cell, int component) const {
-    return rate + values_[get_offset(cell, component)] - values_[get_offset(shift_index(cell, Axis, 1), component)];
-  }
-
- private:
-  [[nodiscard]] std::ptrdiff_t get_offset(const Index& face, int component) const {
-    return (component * row_size_ + face[1]) * row_size_ + face[0];
-  }
-
-  std::ptrdiff_t row_size_;
-  std::vector<double> values_;
-};
+InputView tabulate_fluxes(const Region& region, const InputView& plasma, const InputView& potential,
+                          double diffusivity) {
+  const double inverse_area = 1 / std::pow(region.get_geometry().cell_size[0], 2);
+  const double advection_factor = (Axis == 0 ? -1 : 1) * inverse_area / (4 * 6);
+  const double diffusion_rate = diffusivity * inverse_area;
+  return region.tabulate_cells<Margins{.upper = shift_index({}, Axis, 1)}>([=](const Index& face) {
+    // The E x B velocity, from the potential at the two ends of the face. Its discrete divergence is zero.
+    const auto sum_across_face = [&](int distance) {
+      const Index cell = shift_index(face, 1 - Axis, distance);
+      return potential(cell) + potential(shift_index(cell, Axis, -1));
+    };
+    const double rate = advection_factor * (sum_across_face(1) - sum_across_face(-1));
+    // A branch on the sign of `rate` would keep the loop from vectorizing.
+    const double upward_rate = 0.5 * (rate + std::abs(rate));
+    const auto compute_flux = [&](int component) {
+      const auto get_value = [&](int distance) { return plasma(shift_index(face, Axis, distance), component); };
+      const double from_lower = 5 * get_value(-1) + 2 * get_value(0) - get_value(-2);
+      const double from_upper = 5 * get_value(0) + 2 * get_value(-1) - get_value(1);
+      return upward_rate * from_lower + (rate - upward_rate) * from_upper -
+             diffusion_rate * (get_value(0) - get_value(-1));
+    };
+    return PlasmaState{compute_flux(kDensity), compute_flux(kVorticity)};
+  });
+}
 
 /// One stage of Heun's method: output = (1 - weight) state + weight (input + dt rate(input)).
 struct RungeKuttaStage {
@@ -85,16 +60,19 @@ struct Model {
     const InputView plasma = region.read(state);
     const InputView phi = region.read(potential);
     const double dx = region.get_geometry().cell_size[0];
-    double max_speed = 0;
-    std::array<double, kMomentCount> sums{};
-    region.for_each_cell([&](const Index& cell) {
-      const auto [i, j, k] = cell;
-      const double radial_velocity = (phi(i, j - 1) - phi(i, j + 1)) / (2 * dx);
-      max_speed = std::max(max_speed, std::abs(radial_velocity) + std::abs(phi(i + 1, j) - phi(i - 1, j)) / (2 * dx));
-      sums[kMass] += plasma(cell, kDensity);
-      sums[kRadialFlux] += plasma(cell, kDensity) * radial_velocity;
-    });
-    for (int index = 0; index < kMomentCount; ++index) region.contribute(moments, dx * dx * sums[index], index);
+    // Both times 2 dx.
+    const auto get_radial_velocity = [=](const Index& cell) {
+      return phi(shift_index(cell, 1, -1)) - phi(shift_index(cell, 1, 1));
+    };
+    const auto get_speed = [=](const Index& cell) {
+      return std::abs(get_radial_velocity(cell)) +
+             std::abs(phi(shift_index(cell, 0, 1)) - phi(shift_index(cell, 0, -1)));
+    };
+    const auto get_density = [=](const Index& cell) { return plasma(cell, kDensity); };
+    const auto get_flux = [=](const Index& cell) { return get_density(cell) * get_radial_velocity(cell); };
+    region.contribute(moments, dx * dx * region.reduce_cells(nudge::Sum{}, get_density), kMass);
+    region.contribute(moments, dx / 2 * region.reduce_cells(nudge::Sum{}, get_flux), kRadialFlux);
+    const double max_speed = region.reduce_cells(nudge::Max{}, get_speed) / (2 * dx);
     // The sheath damps the longest wave fastest.
     const double sheath_rate = settings.sheath_conductivity * std::pow(settings.domain_size / std::numbers::pi, 2);
     const double rate = max_speed / dx + 4 * settings.diffusivity / (dx * dx) + sheath_rate / 2;
@@ -113,19 +91,19 @@ struct Model {
     const PatchGeometry& geometry = region.get_geometry();
     const double dx = geometry.cell_size[0], dt = get_dt(region);
     const double conductivity = settings.sheath_conductivity, weight = stage.weight;
-    const FaceFluxes<0> x_fluxes(region, input, phi, settings.diffusivity);
-    const FaceFluxes<1> y_fluxes(region, input, phi, settings.diffusivity);
-    const auto advance_cell = [&](const Index& cell, const PlasmaState& source) {
-      const double density_gradient =
-          (input(shift_index(cell, 1, 1), kDensity) - input(shift_index(cell, 1, -1), kDensity)) / (2 * dx);
-      const PlasmaState drive{0, conductivity * phi(cell) - density_gradient};
-#pragma GCC unroll 2
-      for (int component = 0; component < kComponentCount; ++component) {
-        const double rate =
-            y_fluxes.add_inflow(x_fluxes.add_inflow(drive[component], cell, component), cell, component);
-        const double advanced = input(cell, component) + dt * (rate + source[component]);
+    const InputView x_flux = tabulate_fluxes<0>(region, input, phi, settings.diffusivity);
+    const InputView y_flux = tabulate_fluxes<1>(region, input, phi, settings.diffusivity);
+    const auto advance_cell = [=, gradient_factor = 0.5 / dx](const Index& cell, const PlasmaState& source) {
+      const auto advance_component = [&](int component, double drive) {
+        const double inflow = x_flux(cell, component) - x_flux(shift_index(cell, 0, 1), component) +
+                              (y_flux(cell, component) - y_flux(shift_index(cell, 1, 1), component));
+        const double advanced = input(cell, component) + dt * (inflow + drive);
         output(cell, component) = (1 - weight) * initial(cell, component) + weight * advanced;
-      }
+      };
+      const double density_gradient =
+          gradient_factor * (input(shift_index(cell, 1, 1), kDensity) - input(shift_index(cell, 1, -1), kDensity));
+      advance_component(kDensity, source[kDensity]);
+      advance_component(kVorticity, source[kVorticity] + conductivity * phi(cell) - density_gradient);
     };
     // A loop that may call a std::function does not vectorize.
     if (!settings.source) return region.for_each_cell([&](const Index& cell) { advance_cell(cell, {}); });
@@ -138,12 +116,12 @@ struct Model {
 
   [[nodiscard]] Refinement tag_patch(const Region& region) const {
     const InputView plasma = region.read(state);
-    double jump = 0;
-    for (int axis = 0; axis < 2; ++axis) {
-      region.for_each_face(axis, [&](const Index& face) {
-        jump = std::max(jump, std::abs(plasma(face, kDensity) - plasma(shift_index(face, axis, -1), kDensity)));
-      });
-    }
+    const double jump = region.reduce_cells(nudge::Max{}, [=](const Index& cell) {
+      const auto get_jump = [&](int axis, int distance) {
+        return std::abs(plasma(shift_index(cell, axis, distance), kDensity) - plasma(cell, kDensity));
+      };
+      return std::max(std::max(get_jump(0, -1), get_jump(0, 1)), std::max(get_jump(1, -1), get_jump(1, 1)));
+    });
     if (jump > settings.refinement_threshold) return Refinement::kRefine;
     return jump < settings.refinement_threshold / 4 ? Refinement::kCoarsen : Refinement::kKeep;
   }
@@ -168,7 +146,7 @@ Field add_plasma_field(SimulationBase& simulation, const char* name, nudge::Life
 }
 
 void add_stage(SimulationBase& simulation, const Model& model, const char* name, const RungeKuttaStage& stage) {
-  simulation.add_kernel(name, std::bind_front(&Model::advance_stage, model, stage))
+  simulation.add_kernel(name, vectorize_kernel([=](Region& region) { model.advance_stage(stage, region); }))
       .reads(stage.input)
       .reads(model.potential)
       .reads_local(model.state)
@@ -212,7 +190,7 @@ Simulation<2> create_simulation(const Settings& settings) {
   simulation.set_initializer(std::bind_front(&Model::initialize_patch, model));
   simulation.set_refinement_criterion(std::bind_front(&Model::tag_patch, model), {model.state});
   add_potential_solve(model.state);
-  simulation.add_kernel("measure_flow", std::bind_front(&Model::measure_flow, model))
+  simulation.add_kernel("measure_flow", vectorize_kernel([=](Region& region) { model.measure_flow(region); }))
       .reads(model.potential)
       .reads_local(model.state)
       .contributes(model.moments)
