@@ -20,7 +20,8 @@ SMALL_INPUTS = {
     "cylinder": None,
     "fortran_wave": "cells = 16\npatch_cells = 4\n",
     "blob": "[mesh]\nroot_patches = 3\npatch_cells = 4\nmax_level = 1\n[solver]\ntolerance = 1e-2\n",
-    "neutrals": "particles_per_task = 100\n[mesh]\nroot_patches = 3\npatch_cells = 4\n[puff]\nparticles_per_step = 20\n",
+    "neutrals": "particles_per_task = 100\n[mesh]\nroot_patches = 3\npatch_cells = 4\n"
+                "[puff]\nparticles_per_step = 20\n",
     "shock_tube": "[mesh]\nroot_patches = 6\npatch_cells = 8\n",
 }
 

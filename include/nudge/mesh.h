@@ -184,8 +184,8 @@ class SimulationBase : public Application {
   ControlBuilder add_do_while(const Body& body, Condition should_continue);
   /// Runs `body`. While `should_reject` then holds, restores the fields (not the scalars) and runs it again.
   ControlBuilder add_retry(const Body& body, Condition should_reject);
-  /// A patch of level l runs `body` 2^l times. The body holds kernels that contribute to no reduction, of which only
-  /// the first may read ghost cells, then any flux corrections. Coarse ghost values are interpolated in time.
+  /// A patch of level l runs `body` 2^l times. Its kernels contribute to no reduction, and read the ghost cells only of
+  /// fields that no earlier one of them writes. Coarse ghost values are interpolated in time.
   void add_subcycle(const Body& body);
   /// Restores conservation at coarse-fine faces. `fluxes` has one face field per axis, holding the time-integrated
   /// fluxes F with which the preceding kernels changed `state` by (F(i) - F(i + 1)) / (cell_size volume_weight).

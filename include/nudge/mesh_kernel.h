@@ -49,6 +49,9 @@ class Control : public GlobalState {
 class WallRegion : public GlobalState {
  public:
   [[nodiscard]] virtual const PatchGeometry& get_geometry() const = 0;
+  /// As in the Region of the kernel that reads the ghost cells.
+  [[nodiscard]] virtual double get_step_fraction() const = 0;
+  [[nodiscard]] virtual double get_substep_start() const = 0;
   [[nodiscard]] virtual bool is_upper() const = 0;
   [[nodiscard]] virtual Box get_ghost_box() const = 0;
   /// The index at the same distance inside the wall as `ghost` is outside it.

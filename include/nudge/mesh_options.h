@@ -71,6 +71,14 @@ enum class Prolongation : std::uint8_t {
   kConstant,
 };
 
+/// How fine cells give a coarse value. All but kMean select one of them, so they keep integers such as labels.
+enum class Restriction : std::uint8_t {
+  kMean,
+  kMinimum,
+  kMaximum,
+  kMostFrequent,  ///< The smallest of the most frequent values.
+};
+
 /// A ghost value beyond a wall.
 struct WallGhost {
   int axis = 0;
@@ -119,6 +127,10 @@ struct FieldOptions {
   double volume_weight_tolerance = 1e-6;
   /// Otherwise a step fails if it would store a NaN or an infinity in this field.
   bool allows_non_finite = false;
+  /// With corner_ghosts: only the corners between these axes are filled. They must have no connection.
+  std::array<bool, 3> corner_axes{true, true, true};
+  /// Other than kMean, it implies Prolongation::kConstant, and the library never interpolates the field.
+  Restriction restriction = Restriction::kMean;
   /// The axes along which the volume_weight varies. It is then evaluated for one layer of cells along the others.
   std::array<bool, 3> volume_weight_axes{true, true, true};
 };

@@ -108,7 +108,9 @@ class PatchConverter {
     }
     // A patch with neighbors along two axes also has a diagonal one, unless a coarser neighbor covers that corner.
     std::array<bool, 3> has_neighbor{};
-    for (const Link& link : links) has_neighbor.at(link.get_face_axis()) |= !link.is_coarser();
+    for (const Link& link : links)
+      has_neighbor.at(link.get_face_axis()) |=
+          !link.is_coarser() && !topology.has_connection_along(link.get_face_axis());
     if (std::ranges::all_of(links, &Link::is_face) && std::ranges::count(has_neighbor, true) > 1) {
       throw Error("--from cannot add corner_ghosts to an adaptive mesh, as the source is not balanced across corners");
     }

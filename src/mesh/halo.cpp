@@ -117,7 +117,7 @@ bool carries_field(const FieldSpec& field, const Link& link) {
   for (int axis = 0; axis < 3 && field.sent_ghosts; ++axis) {
     if (link.direction[axis] != 0 && field.sent_ghosts->widths[axis] == 0) return false;
   }
-  return field.corner_ghosts || link.is_face();
+  return field.has_ghosts_toward(link.direction);
 }
 
 /// Null if the message over `link` has the whole halo of `field`, if any.
@@ -169,7 +169,11 @@ Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& 
   const GhostSubset* subset = find_sent_subset(field, link);
   const Box neighbor = topology.get_neighbor_box(link);
   const auto get_margin = [&](int axis) {
-    if (link.direction[axis] == 0 && !field.corner_ghosts) return 0;
+    if (link.direction[axis] == 0) {
+      auto corner = link.direction;
+      corner[axis] = 1;
+      if (!field.corner_ghosts || !field.has_ghosts_toward(corner)) return 0;
+    }
     return subset ? subset->widths[axis] : field.exchange_width;
   };
   const auto get_lower = [&](int axis) { return std::max(neighbor.lower[axis], -get_margin(axis)); };
@@ -193,8 +197,9 @@ int get_send_depth(const Topology& topology, const FieldSpec& field) {
   if (topology.get_options().max_level > 0) {
     // Restriction reads two layers per ghost layer, which also covers the centered stencils of prolongation.
     depth = std::max(2 * field.exchange_width, kQuadraticCellCount);
-    // find_face_data makes the sender extrapolate along the normal only at a transform.
-    if (field.prolongation == Prolongation::kLimited && topology.has_transforms()) {
+    // find_face_data makes the sender extrapolate along the normal only at a transform, or for some corners.
+    if (field.prolongation == Prolongation::kLimited &&
+        (topology.has_transforms() || (field.corner_ghosts && !field.has_all_corners()))) {
       depth = std::max(depth, kSmoothnessCellCount);
     }
   }

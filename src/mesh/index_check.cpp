@@ -63,6 +63,7 @@ std::string describe_cause(const AccessRule& rule, const Index& index) {
                          distances[axis], axis, field.read_ghosts->widths[axis]);
     }
   }
+  if (field.corner_ghosts) return "that is an edge or corner ghost cell along an axis that corner_axes omits";
   return "that is an edge or corner ghost cell, which needs corner_ghosts = true";
 }
 
@@ -72,7 +73,7 @@ Box get_included_box(const AccessRule& rule) {
   if (rule.is_output) return rule.is_interior_task ? rule.interior_box : field.owned_box;
   if (!rule.has_ghosts) return field.owned_box;
   if (!rule.is_interior_task)
-    return field.corner_ghosts && !field.read_ghosts ? field.get_padded_box() : field.owned_box;
+    return field.has_all_corners() && !field.read_ghosts ? field.get_padded_box() : field.owned_box;
   return rule.interior_box.is_empty() ? Box{} : field.get_stencil_box(rule.interior_box);
 }
 
@@ -107,6 +108,25 @@ constexpr detail::OffsetSet find_invalid_offsets(int dimension_count, int field_
   return invalid;
 }
 
+/// Adds the directions that leave the patch along two axes, of which corner_axes omits one.
+void forbid_omitted_corners(const FieldSpec& field, detail::IndexLimits& limits) {
+  for (int kind = 0; kind <= detail::kCellLoop; ++kind) {
+    // By axis, the directions that leave the patch along it.
+    std::array<std::uint64_t, 3> outside{};
+    for (int axis = 0; axis < 3; ++axis) {
+      constexpr std::array<std::uint64_t, 3> kLowestClass{0x1111111111111111, 0x000f000f000f000f, 0xffff};
+      const int slack = int{field.face_axis == axis} - int{kind == axis};
+      for (int distance = -1; distance <= 2; ++distance) {
+        if (distance < 0 || distance > slack) outside[axis] |= kLowestClass[axis] << ((distance + 1) << 2 * axis);
+      }
+    }
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!field.corner_axes[axis])
+        limits.invalid_offsets[kind].directions |= outside[axis] & (outside[(axis + 1) % 3] | outside[(axis + 2) % 3]);
+    }
+  }
+}
+
 /// The results of find_invalid_offsets, because kernels may ask for a view at every cell.
 struct OffsetTable {
   OffsetTable() {
@@ -133,8 +153,7 @@ bool AccessRule::allows_index(const Index& index) const {
   const int width = field->halo_width;
   const auto [width_i, width_j, width_k] =
       field->read_ghosts ? field->read_ghosts->widths : Index{width, width, field->dimension_count == 3 ? width : 0};
-  return di <= width_i && dj <= width_j && dk <= width_k &&
-         (field->corner_ghosts || std::max(std::max(di, dj), dk) == di + dj + dk);
+  return di <= width_i && dj <= width_j && dk <= width_k && field->has_ghosts_toward(std::array{di, dj, dk});
 }
 
 detail::IndexLimits AccessRule::get_limits() const {
@@ -152,6 +171,7 @@ detail::IndexLimits AccessRule::get_limits() const {
   std::ranges::copy(kTable.sets[field->dimension_count - 2][field->face_axis.value_or(detail::kCellLoop)][halo_width]
                                [is_interior_task || field->corner_ghosts],
                     limits.invalid_offsets);
+  if (field->corner_ghosts && !field->has_all_corners() && !is_interior_task) forbid_omitted_corners(*field, limits);
   if (!field->read_ghosts || is_output || !has_ghosts || is_interior_task) return limits;
   for (int kind = 0; kind <= detail::kCellLoop; ++kind) {
     for (int axis = 0; axis < 3; ++axis) {

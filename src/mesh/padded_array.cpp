@@ -8,7 +8,7 @@
 namespace nudge::mesh {
 namespace {
 
-using Shape = std::tuple<Box, int, int, bool, ArrayLayout, std::optional<GhostSubset>>;
+using Shape = std::tuple<Box, int, int, bool, std::array<bool, 3>, ArrayLayout, std::optional<GhostSubset>>;
 
 struct PaddedArray {
   PaddedArray(const FieldSpec& field, ArrayLayout layout, Shape array_shape) : shape(std::move(array_shape)) {
@@ -31,8 +31,9 @@ struct PaddedArray {
 
 OutputView acquire_padded_array(const FieldSpec& field, ArrayLayout layout, std::span<const InputView> in_use) {
   thread_local std::vector<PaddedArray> arrays;
-  const Shape shape{field.owned_box, field.exchange_width, field.component_count, field.corner_ghosts,
-                    layout,          field.read_ghosts};
+  const Shape shape{field.owned_box,     field.exchange_width, field.component_count,
+                    field.corner_ghosts, field.corner_axes,    layout,
+                    field.read_ghosts};
   for (const PaddedArray& array : arrays) {
     if (array.shape == shape && std::ranges::count(in_use, array.view.origin, &InputView::origin) == 0)
       return array.view;

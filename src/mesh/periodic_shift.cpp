@@ -133,6 +133,7 @@ void copy_shifted_line(const double* source, std::ptrdiff_t source_stride, const
 }
 
 void shift_field_line(const FieldSpec& field, const PeriodicLine& line, double distance) {
+  if (field.restriction != Restriction::kMean) distance = std::round(distance);
   const LineInterpolator interpolator(line.first, line.stride, line, field.component_count, distance);
   interpolator.write_cubic_values();
   if (field.clamps_twist_shift) {

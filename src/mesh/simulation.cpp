@@ -31,6 +31,19 @@ std::string join_axes(const Topology& topology, const Range& values) {
   return fmt::format("{}", fmt::join(std::span(values).first(topology.get_dimension_count()), " "));
 }
 
+void check_corner_axes(const Topology& topology, const std::string& name, const std::array<bool, 3>& corner_axes) {
+  const auto axes = std::span(corner_axes).first(topology.get_dimension_count());
+  if (std::ranges::count(axes, true) < 2)
+    throw Error(fmt::format("field '{}' has corner_ghosts, so its corner_axes must select at least 2 axes", name));
+  for (int axis = 0; axis < std::ssize(axes); ++axis) {
+    if (!axes[axis] || !topology.has_connection_along(axis)) continue;
+    throw Error(fmt::format(
+        "field '{0}' cannot have corner_ghosts along axis {1}, where connections make a diagonal neighbor ambiguous; "
+        "set corner_axes[{1}] to false, or compute mixed derivatives along it in two kernels",
+        name, axis));
+  }
+}
+
 bool is_library_type(const std::type_info& type) {
   return type == typeid(SimulationBase) || type == typeid(Simulation<2>) || type == typeid(Simulation<3>);
 }
@@ -64,10 +77,12 @@ Field SimulationBase::add_field(std::string name, FieldOptions options) {
     check_range(name, "halo_width", options.halo_width, 0,
                 mesh.patch_shape[axis] / (is_limited_by_finer_patches && mesh.refined_axes[axis] ? 2 : 1));
   }
-  if (options.corner_ghosts && !mesh.connections.empty()) {
+  if (options.corner_ghosts) check_corner_axes(topology, name, options.corner_axes);
+  if (options.restriction != Restriction::kMean &&
+      (options.face_axis || options.volume_weight || options.is_admissible)) {
     throw Error(
-        fmt::format("field '{}' cannot have corner_ghosts on a mesh with connections, where a diagonal neighbor is "
-                    "ambiguous; compute mixed derivatives in two kernels",
+        fmt::format("field '{}' has a restriction other than kMean, so it cannot have a face_axis, a volume_weight or "
+                    "is_admissible",
                     name));
   }
   check_range(name, "component_count", options.component_count, 1, std::numeric_limits<int>::max());

@@ -32,6 +32,8 @@ class StageWall final : public WallRegion {
   [[nodiscard]] InputView read(Field field) const override { return wall_.read(field == state_ ? stage_ : field); }
   [[nodiscard]] OutputView write_ghosts() override { return wall_.write_ghosts(); }
   [[nodiscard]] const PatchGeometry& get_geometry() const override { return wall_.get_geometry(); }
+  [[nodiscard]] double get_step_fraction() const override { return wall_.get_step_fraction(); }
+  [[nodiscard]] double get_substep_start() const override { return wall_.get_substep_start(); }
   [[nodiscard]] bool is_upper() const override { return wall_.is_upper(); }
   [[nodiscard]] Box get_ghost_box() const override { return wall_.get_ghost_box(); }
   [[nodiscard]] Index get_mirror_index(const Index& ghost) const override { return wall_.get_mirror_index(ghost); }

@@ -18,16 +18,12 @@ class MidpointOperation final : public Operation {
 
   void compile(Program& program) override {
     const int first_kernel = scope.repeat_start + 1;
-    for (int kernel_index = first_kernel; kernel_index < index; ++kernel_index) {
-      const Operation& kernel = *program.operations[kernel_index];
-      if (!kernel.accesses.contributed_reductions.empty() ||
-          (kernel_index > first_kernel && !kernel.accesses.halo_fields.empty())) {
-        throw Error(fmt::format(
-            "kernel '{}' is inside add_subcycle, where no kernel may contribute to a reduction and only the first may "
-            "read ghost cells; use reads_local",
-            kernel.name));
-      }
+    for (const auto& operation : std::span(program.operations).first(index).subspan(first_kernel)) {
+      if (operation->accesses.contributed_reductions.empty()) continue;
+      throw Error(fmt::format("kernel '{}' is inside add_subcycle, where no kernel may contribute to a reduction",
+                              operation->name));
     }
+    gather_exchanges(program, *program.operations[first_kernel]);
     fields_ = program.operations[first_kernel]->accesses.halo_fields;
     for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
       backups_.push_back(program.reserve_block(fmt::format("substep backup {}", slot)));
@@ -75,6 +71,32 @@ class MidpointOperation final : public Operation {
     return !fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
   }
 
+  /// A substep has one exchange. So its first kernel also receives the halos of the later ones, and saves them.
+  void gather_exchanges(Program& program, Operation& first_kernel) const {
+    std::vector<Field> changed_fields = first_kernel.accesses.written_fields;
+    for (const auto& operation : std::span(program.operations).first(index).subspan(first_kernel.index + 1)) {
+      // Other operations correct what a kernel has written, or take effect at the end of the substep.
+      if (dynamic_cast<const KernelOperation*>(operation.get()) == nullptr) continue;
+      for (const Field field : operation->accesses.halo_fields) {
+        FieldSpec& spec = program.fields[field.index];
+        if (contains_handle(changed_fields, field)) {
+          throw Error(fmt::format(
+              "kernel '{}' is inside add_subcycle and reads the ghost cells of '{}', which an earlier kernel of the "
+              "substep writes. A substep has one exchange, at its start; use reads_local, a scheme of one stage, or no "
+              "subcycle",
+              operation->name, spec.name));
+        }
+        spec.halo_block = program.reserve_block("halos of field '" + spec.name + "'");
+        for (auto* fields :
+             {&first_kernel.accesses.read_fields, &first_kernel.accesses.halo_fields, &first_kernel.saved_halo_fields})
+          add_handle(*fields, field);
+      }
+      operation->reused_halo_count = operation->accesses.halo_fields.size();
+      for (const Field field : operation->accesses.written_fields) add_handle(changed_fields, field);
+    }
+    check_accesses(program, first_kernel);
+  }
+
   /// Selects the kernels after the first correction on which fields_ depend, and reserves backups of their outputs.
   void plan_prediction(Program& program) {
     const auto add_block = [&](BlockId block, Lifetime lifetime) {
@@ -113,8 +135,10 @@ class MidpointOperation final : public Operation {
     for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
       const MutableBytes backup = task.write_block(backups_[slot]);
       const std::span<double> values = view_as<double>(backup);
-      std::ranges::transform(values, view_as<double>(task.read_block(get_current_block(fields_[slot]))), values.begin(),
-                             [](double initial, double final) { return 0.5 * (initial + final); });
+      // A label keeps its value from the start of the substep.
+      if (stage.program.fields[fields_[slot].index].restriction == Restriction::kMean)
+        std::ranges::transform(values, view_as<double>(task.read_block(get_current_block(fields_[slot]))),
+                               values.begin(), [](double initial, double final) { return 0.5 * (initial + final); });
       sources.push_back(view_field(stage.program.fields[fields_[slot].index], ConstBytes(backup)));
     }
     get_exchange(stage).send_halos(task, sources);

@@ -198,7 +198,8 @@ std::vector<Link> Topology::create_links(const PatchLocation& location,
       link.direction[axis] = static_cast<std::int8_t>((offset == 2 ? 1 : 0) - (offset == -link.size ? 1 : 0));
     }
     if (!touches || link.direction == decltype(link.direction){}) continue;
-    if (!has_corner_links_ && !link.is_face()) continue;
+    const auto is_ambiguous = [&](int axis) { return link.direction[axis] != 0 && has_connection_along(axis); };
+    if (!link.is_face() && (!has_corner_links_ || std::ranges::any_of(std::array{0, 1, 2}, is_ambiguous))) continue;
     link.id = numbering_.get_id(wrap_location(location, candidate));
     links.push_back(link);
   }

@@ -53,8 +53,11 @@ class Topology {
   /// Throws Error if `options` are invalid.
   Topology(int dimension_count, const MeshOptions& options);
 
-  /// Also links and balances patches that share only an edge or a corner.
+  /// Also links and balances patches that share only an edge or a corner, except along an axis with a connection.
   void enable_corner_links() { has_corner_links_ = true; }
+  [[nodiscard]] bool has_connection_along(int axis) const {
+    return std::ranges::count(options_.connections, axis, &Connection::axis) > 0;
+  }
 
   [[nodiscard]] int get_dimension_count() const { return dimension_count_; }
   [[nodiscard]] const MeshOptions& get_options() const { return options_; }
@@ -85,7 +88,7 @@ class Topology {
   /// The connection at a face of a patch if it has a twist_shift or a transform, else null.
   [[nodiscard]] const Connection* find_transform(const PatchLocation& location, int axis, bool is_upper) const;
   [[nodiscard]] const Connection* find_transform(const PatchLocation& location, const Link& link) const {
-    if (!has_transforms_) return nullptr;
+    if (!has_transforms_ || !link.is_face()) return nullptr;
     return find_transform(location, link.get_face_axis(), link.direction[link.get_face_axis()] > 0);
   }
 

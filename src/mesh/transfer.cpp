@@ -82,14 +82,33 @@ auto view_block(const FieldSpec& field, std::span<Byte> block) {
   return make_view(view_as<double>(block).data(), field.owned_box, field.component_count);
 }
 
+/// Restricts a field that is not averaged. `offsets` lead from the first fine value of a coarse one to each.
+void select_samples(const FieldSpec& field, const InputView& source, std::span<const std::ptrdiff_t> offsets,
+                    const OutputView& target, const Box& box) {
+  const Index& shifts = field.level_shifts;
+  for (int component = 0; component < field.component_count; ++component) {
+    box.for_each_index([&](const Index& cell) {
+      const double* first =
+          source.get_address({cell[0] << shifts[0], cell[1] << shifts[1], cell[2] << shifts[2]}, component);
+      const auto get_rank = [&](std::ptrdiff_t offset) {
+        const auto is_equal = [&](std::ptrdiff_t other) { return first[other] == first[offset]; };
+        return std::pair{field.restriction == Restriction::kMostFrequent ? std::ranges::count_if(offsets, is_equal) : 0,
+                         field.restriction == Restriction::kMaximum ? first[offset] : -first[offset]};
+      };
+      *target.get_address(cell, component) = first[std::ranges::max(offsets, {}, get_rank)];
+    });
+  }
+}
+
 }  // namespace
 
 FieldSpec create_field_spec(const Topology& topology, std::string name, FieldOptions options) {
   FieldSpec spec{std::move(options), std::move(name), topology.get_dimension_count(), topology.get_cell_box()};
   if (spec.face_axis) ++spec.owned_box.upper.at(*spec.face_axis);
   const MeshOptions& mesh = topology.get_options();
-  spec.prolongs_from_ghosts = spec.corner_ghosts && spec.prolongation == Prolongation::kLimited && mesh.max_level > 0 &&
-                              topology.get_min_extent() > 2;
+  if (spec.restriction != Restriction::kMean) spec.prolongation = Prolongation::kConstant;
+  spec.prolongs_from_ghosts = spec.has_all_corners() && spec.prolongation == Prolongation::kLimited &&
+                              mesh.max_level > 0 && topology.get_min_extent() > 2;
   spec.extrapolates_along_normal = topology.has_transforms() || (spec.corner_ghosts && !spec.prolongs_from_ghosts);
   spec.level_shifts = topology.get_level_shifts();
   spec.exchange_width = spec.halo_width + (spec.prolongs_from_ghosts ? spec.halo_width % 2 : 0);
@@ -135,6 +154,8 @@ void restrict_values(const FieldSpec& field, const InputView& source, const Outp
     }
     sample_count *= 2;
   }
+  if (field.restriction != Restriction::kMean)
+    return select_samples(field, source, std::span(offsets).first(sample_count), target, box);
   const Index& shifts = field.level_shifts;
   StridedPointer fine(source, {box.lower[0] << shifts[0], box.lower[1] << shifts[1], box.lower[2] << shifts[2]});
   fine.row_stride <<= shifts[1];

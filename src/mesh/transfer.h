@@ -49,6 +49,15 @@ struct FieldSpec : FieldOptions {
   /// True if a coarse value has two fine ones along `axis`.
   [[nodiscard]] bool is_divided(int axis) const { return level_shifts[axis] != 0 && face_axis != axis; }
 
+  /// True if the field has ghost cells that are outside the patch along the axes where `direction` is not 0.
+  template <typename Direction>
+  [[nodiscard]] bool has_ghosts_toward(const Direction& direction) const {
+    if (int{direction[0] != 0} + int{direction[1] != 0} + int{direction[2] != 0} <= 1) return true;
+    return corner_ghosts && (direction[0] == 0 || corner_axes[0]) && (direction[1] == 0 || corner_axes[1]) &&
+           (direction[2] == 0 || corner_axes[2]);
+  }
+  [[nodiscard]] bool has_all_corners() const { return has_ghosts_toward(Index{1, 1, dimension_count - 2}); }
+
   [[nodiscard]] Box get_padded_box() const { return grow_box(owned_box, halo_width); }
   [[nodiscard]] Box grow_box(Box box, int width) const {
     for (int axis = 0; axis < dimension_count; ++axis) {

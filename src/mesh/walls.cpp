@@ -8,7 +8,12 @@ namespace {
 Box get_wall_ghost_box(const PatchStage& stage, const FieldSpec& field, int axis, bool is_upper) {
   const Topology& topology = stage.program.topology;
   const Box padded_box = field.get_padded_box();
-  Box ghosts = field.corner_ghosts ? padded_box : field.owned_box;
+  Box ghosts = field.owned_box;
+  for (int other_axis = 0; other_axis < field.dimension_count; ++other_axis) {
+    if (!field.has_ghosts_toward(shift_index(shift_index({}, axis, 1), other_axis, 1))) continue;
+    ghosts.lower[other_axis] = padded_box.lower[other_axis];
+    ghosts.upper[other_axis] = padded_box.upper[other_axis];
+  }
   // The corners beyond the wall of a later axis are filled with that wall, from the values that this one sets.
   for (int later_axis = axis + 1; later_axis < field.dimension_count; ++later_axis) {
     if (topology.touches_wall(stage.get_location(), later_axis, false)) ghosts.lower[later_axis] = 0;
@@ -63,6 +68,8 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
   }
 
   [[nodiscard]] const PatchGeometry& get_geometry() const override { return geometry_; }
+  [[nodiscard]] double get_step_fraction() const override { return step_fraction_; }
+  [[nodiscard]] double get_substep_start() const override { return get_stage().get_cursor().substep * step_fraction_; }
   [[nodiscard]] bool is_upper() const override { return is_upper_; }
   [[nodiscard]] Box get_ghost_box() const override { return ghosts_; }
   [[nodiscard]] Index get_mirror_index(const Index& ghost) const override {
@@ -121,6 +128,7 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
   bool is_upper_;
   const OutputView& padded_;
   PatchGeometry geometry_;
+  double step_fraction_ = get_stage().get_operation().scope.is_in_subcycle ? 1.0 / (1 << geometry_.level) : 1.0;
   Box ghosts_;
   int index_sum_;  ///< Of a ghost and its mirror, along the axis.
 };

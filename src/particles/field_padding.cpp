@@ -62,9 +62,7 @@ void FieldPadding::update_region(const PatchStage& stage, TaskContext& task, Tas
     const OutputView padded =
         make_view(find_values(stage.program, task.write_block(block_), field), spec.get_padded_box());
     const Box directions = spec.grow_box(get_cell_box({}), 1);
-    const auto is_extrapolated = [&](const Index& direction) {
-      return !spec.corner_ghosts && std::ranges::count(direction, 0) < 2;
-    };
+    const auto is_extrapolated = [&](const Index& direction) { return !spec.has_ghosts_toward(direction); };
     directions.for_each_index([&](const Index& direction) {
       if (!is_extrapolated(direction)) copy_values(spec, source, padded, get_padding_part(spec, direction));
     });

@@ -20,7 +20,7 @@ void Parcel::encode_to(MutableBytes bytes) const {
   header[0] = section_count_;
   header[1] = (section_count_ + 2) * sizeof(std::uint64_t);
   for (std::size_t section = 0; section < section_count_; ++section) {
-    std::ranges::copy(sections_[section], bytes.data() + header[section + 1]);
+    std::copy_n(sections_[section].data(), sections_[section].size(), bytes.data() + header[section + 1]);
     header[section + 2] = header[section + 1] + sections_[section].size();
   }
 }

@@ -178,7 +178,7 @@ void ParticleKernel::split_particles(const PatchStage& stage, TaskContext& task)
       const ConstBytes share = bytes.first(get_offset(task_index + 1)).subspan(get_offset(task_index));
       const MutableBytes message = task.send(stage.id, get_task_tag(stage, task_index, kFirstShare + slot),
                                              share.size() + sizeof(std::uint64_t));
-      std::ranges::copy(share, message.begin());
+      std::copy_n(share.data(), share.size(), message.data());
       view_as<std::uint64_t>(message).back() = get_id_counter(bytes) + task_index;
     }
   }
@@ -212,7 +212,7 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
   const std::size_t header_bytes = declared_species_.size() * sizeof(SpeciesSummary);
   const MutableBytes summary = task.send(stage.id, get_task_tag(stage, task_index, kSummary),
                                          header_bytes + count_summed_values(stage) * sizeof(double));
-  std::ranges::fill(summary, std::byte{});
+  std::fill_n(summary.data(), summary.size(), std::byte{});
   std::span<double> values = view_as<double>(summary.subspan(header_bytes));
   thread_local std::vector<double> identities;
   reset_contributions(stage, identities);
@@ -225,7 +225,7 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
 
   for (std::size_t slot = 0; const auto& share : region.get_shares()) {
     if (share.access != ParticleAccess::kRead && !share.resident_bytes)
-      std::ranges::copy(share.particles, share.residents.begin());
+      std::copy_n(share.particles.data(), share.particles.size(), share.residents.data());
     view_as<SpeciesSummary>(summary)[slot++] = {share.resident_bytes.value_or(share.particles.size()),
                                                 share.ids.get_end_counter()};
   }

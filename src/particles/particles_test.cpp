@@ -58,7 +58,7 @@ void create_tracers(ParticleRegion& region, Species<Tracer> tracers, int count, 
 /// Tracers fly straight, lose mass to a field that diffuses, and are created and removed.
 class TracerProgram {
  public:
-  static constexpr Field kDensity{0};
+  static constexpr Field kDensity{0}, kGuide{1};
   static constexpr Reduction kCreatedMass{0};
   static constexpr double kTwist = 0.37;
 
@@ -66,12 +66,13 @@ class TracerProgram {
     FieldOptions field{.halo_width = 2, .corner_ghosts = options.connections.empty() && draw_flag()};
     if (has_weight) field.volume_weight = [](const Point& center, const Point&) { return 2 + center[1]; };
     simulation.add_field("density", field);
+    simulation.add_field("guide", {.halo_width = 2});
     simulation.add_reduction("created_mass", Sum{});
     const auto tracers = simulation.add_particles<Tracer>("tracers", {.wall = reflect_tracer});
     const bool is_subcycled = random_() % 3 == 0;
     // In a subcycle, a particle that waits for a coarser neighbor must stay within the ghost cells.
     const double max_speed = is_subcycled ? 0.05 : draw_flag() ? 0.2 : 3;
-    simulation.set_initializer([](Region&) {});
+    simulation.set_initializer(create_profile_kernel(kGuide, [](const Point&) { return 0.25; }));
     simulation.set_particle_initializer(tracers,
                                         [=](ParticleRegion& region) { create_tracers(region, tracers, 9, max_speed); });
     simulation.set_refinement_criterion(create_random_criterion(seed));
@@ -91,7 +92,7 @@ class TracerProgram {
         region.for_each_face(axis, [&](const Index& face) { flux(face) = u(shift_index(face, axis, -1)) - u(face); });
       });
       auto kernel = simulation.add_particle_kernel("fly", std::bind_front(advance_tracers, tracers));
-      kernel.moves(tracers).adds_to(kDensity, 2).set_particles_per_task(draw_flag() ? 5 : 1000);
+      kernel.moves(tracers).reads(kGuide).adds_to(kDensity, 2).set_particles_per_task(draw_flag() ? 5 : 1000);
     };
     const auto add_body = [&] {
       add_creation();
@@ -153,9 +154,10 @@ class TracerProgram {
 
   static void advance_tracers(Species<Tracer> tracers, ParticleRegion& region) {
     const DepositView density = region.deposit(kDensity);
+    const FieldInterpolator guide = region.interpolate(kGuide);
     const double dt = region.get_step_fraction();
     region.update_particles(tracers, [&](Tracer& tracer, RandomStream& random) {
-      const double loss = random.draw_uniform() < 0.1 * dt ? tracer.mass : 0.25 * tracer.mass;
+      const double loss = random.draw_uniform() < 0.1 * dt ? tracer.mass : guide(tracer.position) * tracer.mass;
       density.add(tracer.position, loss);
       tracer.mass -= loss;
       tracer.age = static_cast<std::int16_t>(tracer.age + 4 * dt);

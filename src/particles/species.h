@@ -54,7 +54,7 @@ class SpeciesData final : public PatchData, public StoredSpecies {
     target.resize_block(block, 0, Lifetime::kPersistent);
     const MutableBytes bytes = target.resize_block(block, total_bytes, Lifetime::kPersistent);
     std::byte* next = bytes.data();
-    for (const ConstBytes part : parts) next = std::ranges::copy(part, next).out;
+    for (const ConstBytes part : parts) next = std::copy_n(part.data(), part.size(), next);
     view_as<std::uint64_t>(bytes).back() = id_counter;
   }
   /// The compiler leaves any bytes there, but stored bytes are compared.
