@@ -98,8 +98,10 @@ struct CheckedOutput {
   [[nodiscard]] ComponentMarkers find_markers(std::span<const std::uint64_t> values, std::uint64_t marker,
                                               int component) const {
     const std::size_t component_size = array_box.count_indices();
-    if (count_markers(values.subspan(component * component_size, component_size), marker) == 0) {
-      return {.has_other_value = !std::ranges::all_of(boxes, &Box::is_empty)};
+    // Other tasks may be writing the values outside the boxes.
+    const bool has_whole_array = boxes.size() == 1 && boxes.front() == array_box;
+    if (has_whole_array && count_markers(values.subspan(component * component_size, component_size), marker) == 0) {
+      return {.has_other_value = true};
     }
     ComponentMarkers markers;
     for_each_row(component, [&](const Index& first, std::size_t offset, std::size_t size) {
