@@ -34,6 +34,9 @@ would clear 60 vectors for a solve that needs 6.
 A linear operator with inhomogeneous walls is affine. Its products are differences around the iterate, like those of
 Newton's method, so one code serves both. The step is 2^20 times the iterate, since it has no truncation error.
 
+The tolerance was first relative to f, or to the first residual if f was 0. A Laplace problem that its walls drive then
+failed in its second step, whose guess is already the solution. It is now relative to f - A 0, for one more evaluation.
+
 ## The scheme
 
 The implicit table is TR-BDF2. ARKODE's ARK2 pairs it with an explicit table whose last stage is not the result, so the

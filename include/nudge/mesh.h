@@ -122,8 +122,8 @@ class SimulationBase : public Application {
   Field add_field(std::string name, FieldOptions options = {});
   /// Declares a species of particles. See docs/guide/particles.md.
   template <ParticleType Type>
-  Species<Type> add_particles(std::string name, ParticleOptions<Type> options = {}) {
-    return {add_species(std::move(name), detail::erase_particle_type(std::move(options)))};
+  Species<Type> add_particles(const std::string& name, ParticleOptions<Type> options = {}) {
+    return {add_species(name, detail::erase_particle_type(std::move(options)))};
   }
   Reduction add_reduction(std::string name, ReductionOperator op, ReductionOptions options = {});
   /// For --from: the lag and cell_size_exponent that `reduction` had in the source. Only used where the source does not
@@ -138,8 +138,8 @@ class SimulationBase : public Application {
   void set_initializer(KernelFunction initializer);
   /// Creates the first particles of `species` in each patch. It may read the initial fields, without ghost cells.
   template <typename Type>
-  void set_particle_initializer(Species<Type> species, ParticleFunction initializer) {
-    set_species_initializer(species.index, std::move(initializer));
+  void set_particle_initializer(Species<Type> species, const ParticleFunction& initializer) {
+    set_species_initializer(species.index, initializer);
   }
   /// The criterion may read every persistent field, and the ghost cells of `halo_fields`. A patch changes by at most
   /// one level per regrid. 2:1 balance may refine it or prevent its coarsening; coarsening needs all its siblings.

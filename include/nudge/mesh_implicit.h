@@ -22,7 +22,7 @@ struct KrylovProblem {
   /// Optional. An approximate inverse of A, which need not be linear. Its output has the walls of u without their
   /// constant terms.
   FieldMap precondition;
-  double tolerance = 1e-10;  ///< Of the residual's L2 norm, relative to that of f, or to the first residual if f is 0.
+  double tolerance = 1e-10;                  ///< Of the residual's L2 norm, relative to that of the residual of u = 0.
   int max_iteration_count = 1000;            ///< The step fails if the tolerance is not reached by then.
   int restart_length = 30;                   ///< The largest basis, up to 255.
   std::optional<Reduction> iteration_count;  ///< A maximum, to which the solve contributes its number of iterations.

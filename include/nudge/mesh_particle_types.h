@@ -60,7 +60,7 @@ struct MemberLayout {
 };
 
 template <typename Type, typename Member>
-[[nodiscard]] MemberLayout describe_member(std::string name, Member Type::*member) {
+[[nodiscard]] MemberLayout describe_member(const std::string& name, Member Type::*member) {
   using Element = std::remove_cvref_t<decltype([] {
     if constexpr (std::is_enum_v<Member>) {
       return std::underlying_type_t<Member>{};
@@ -74,7 +74,7 @@ template <typename Type, typename Member>
   const char kind = std::is_floating_point_v<Element> ? 'f' : std::is_signed_v<Element> ? 'i' : 'u';
   const Type particle{};
   const auto offset = reinterpret_cast<const char*>(&(particle.*member)) - reinterpret_cast<const char*>(&particle);
-  return {std::move(name), kind + std::to_string(sizeof(Element)), sizeof(Member) / sizeof(Element),
+  return {name, kind + std::to_string(sizeof(Element)), sizeof(Member) / sizeof(Element),
           static_cast<std::size_t>(offset)};
 }
 
@@ -84,8 +84,7 @@ template <typename Type, typename Member>
 template <ParticleType Type>
 struct ParticleAttribute {
   template <typename Member>
-  ParticleAttribute(std::string name, Member Type::*member)
-      : layout(detail::describe_member(std::move(name), member)) {}
+  ParticleAttribute(const std::string& name, Member Type::*member) : layout(detail::describe_member(name, member)) {}
 
   detail::MemberLayout layout;
 };

@@ -101,6 +101,14 @@ TEST(KrylovSolve, GivesTheSameSolutionWithAndWithoutAPreconditioner) {
   }
 }
 
+TEST(KrylovSolve, AcceptsAProblemThatItsWallsDrive) {
+  for (const double source : {0.0, 1e-12}) {
+    ConvectionProgram program(2, false);
+    program.simulation.set_initializer(create_profile_kernel({1}, [=](const Point&) { return source; }));
+    EXPECT_EQ(get_count(run_simulation(program.simulation, 3).back(), program.iterations), 0) << source;
+  }
+}
+
 TEST(KrylovSolve, NamesItsResidualsIfItDoesNotConverge) {
   const ConvectionProgram program(2, false, {.max_iteration_count = 6, .restart_length = 3});
   EXPECT_THAT([&] { return run_simulation(program.simulation, 2); },

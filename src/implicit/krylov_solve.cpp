@@ -18,7 +18,7 @@ class KrylovSolve final : public IterativeMethod {
     check_range(name_, "max_iteration_count", problem.max_iteration_count, 1, std::numeric_limits<int>::max());
   }
 
-  [[nodiscard]] int count_vectors() const override { return kSourceVector + 1; }
+  [[nodiscard]] int count_vectors() const override { return kGuessVector + 1; }
   [[nodiscard]] std::size_t get_state_bytes() const override { return sizeof(State); }
 
   [[nodiscard]] Request start_method(Workspace& workspace, const TaskContext& task,
@@ -26,6 +26,8 @@ class KrylovSolve final : public IterativeMethod {
     const InputView source = view_field(program_.fields[source_.index], task.read_block(get_current_block(source_)));
     std::copy_n(source.origin, workspace.vector_size, workspace.get_vector(kSourceVector).begin());
     std::ranges::fill(workspace.get_vector(kScaleVector), 1.0);
+    // The first evaluation is that of 0.
+    std::ranges::swap_ranges(workspace.get_vector(kIterateVector), workspace.get_vector(kGuessVector));
     return Request::kApplyOperator;
   }
 
@@ -35,7 +37,7 @@ class KrylovSolve final : public IterativeMethod {
     std::ranges::transform(workspace.get_vector(kSourceVector), values, workspace.get_vector(kResidualVector).begin(),
                            std::minus());
     std::vector<double> squares;
-    for (const int vector : std::array<int, 3>{kResidualVector, kSourceVector, kIterateVector})
+    for (const int vector : std::array<int, 3>{kResidualVector, kGuessVector, kIterateVector})
       squares.push_back(compute_inner_product(workspace.get_vector(vector), workspace.get_vector(vector)));
     return squares;
   }
@@ -44,7 +46,13 @@ class KrylovSolve final : public IterativeMethod {
     const double residual_norm = std::sqrt(sums[0]);
     if (residual_norm == 0) return Request::kFinish;
     double& reference_norm = workspace.get_state<State>().reference_norm;
-    if (reference_norm == 0) reference_norm = sums[1] > 0 ? std::sqrt(sums[1]) : residual_norm;
+    if (reference_norm == 0) {
+      reference_norm = residual_norm;
+      if (sums[1] != 0 && std::isfinite(residual_norm)) {
+        std::ranges::copy(workspace.get_vector(kGuessVector), workspace.get_vector(kIterateVector).begin());
+        return Request::kApplyOperator;
+      }
+    }
     workspace.control.residuals.add_norm(residual_norm / reference_norm);
     if (!std::isfinite(residual_norm)) throw_non_finite_error(workspace);
     if (residual_norm <= tolerance_ * reference_norm) return Request::kFinish;
@@ -72,10 +80,10 @@ class KrylovSolve final : public IterativeMethod {
   }
 
  private:
-  static constexpr int kSourceVector = kFirstOwnVector;
+  enum OwnVector : int { kSourceVector = kFirstOwnVector, kGuessVector };
 
   struct State {
-    double reference_norm;
+    double reference_norm;  ///< The residual of u = 0, which includes the terms of the walls. 0 until it is known.
   };
 
   [[noreturn]] void throw_non_finite_error(const Workspace& workspace) const {
