@@ -74,6 +74,7 @@ template <typename Type, typename Member>
   const char kind = std::is_floating_point_v<Element> ? 'f' : std::is_signed_v<Element> ? 'i' : 'u';
   const Type particle{};
   const auto offset = reinterpret_cast<const char*>(&(particle.*member)) - reinterpret_cast<const char*>(&particle);
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): the member may be one element.
   return {name, kind + std::to_string(sizeof(Element)), sizeof(Member) / sizeof(Element),
           static_cast<std::size_t>(offset)};
 }
