@@ -95,6 +95,7 @@ class NodeStorage final : public Storage {
     rotator_.on_commit();
     archiver_.start_next_job();
     forecaster_.on_commit(commit);
+    flush_scheduler_.on_commit(commit);
   }
 
   void on_checkpoint(const CommitRecord& checkpoint) override {

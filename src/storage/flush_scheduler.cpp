@@ -17,7 +17,21 @@ FlushScheduler::FlushScheduler(const StorageContext& context, std::function<void
 void FlushScheduler::on_view() {
   measurement_start_.reset();
   group_step_count_ = 1;
+  std::uint64_t max_worker_count = 1;
+  std::uint64_t total_worker_count = 0;
+  for (const Member& member : context_.view->get_members()) {
+    max_worker_count = std::max<std::uint64_t>(max_worker_count, member.worker_count);
+    total_worker_count += member.worker_count;
+  }
+  const WriteLimits limits = choose_write_limits(max_worker_count);
+  min_large_step_bytes_ = limits.flushes_large_steps ? limits.group_bytes * total_worker_count / max_worker_count
+                                                     : std::numeric_limits<std::uint64_t>::max();
   flush_finished_steps();
+}
+
+void FlushScheduler::on_commit(const CommitRecord& commit) {
+  has_large_steps_ = commit.size_bytes >= min_large_step_bytes_;
+  if (has_large_steps_ && delay_timer_.is_pending()) flush_finished_steps();
 }
 
 void FlushScheduler::finish_step(Step step, bool is_urgent) {
@@ -27,7 +41,8 @@ void FlushScheduler::finish_step(Step step, bool is_urgent) {
   }
   if (step <= flushed_step_) return flush_(step);
   const RunSettings& settings = context_.control.get_settings();
-  if (is_urgent || finished_step_.value / group_step_count_ > flushed_step_.value / group_step_count_ ||
+  if (is_urgent || has_large_steps_ ||
+      finished_step_.value / group_step_count_ > flushed_step_.value / group_step_count_ ||
       finished_step_ == settings.final_step || settings.commit_interval > 1) {
     return flush_finished_steps();
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 
 #include "storage/context.h"
 
@@ -16,6 +17,7 @@ class FlushScheduler {
 
   /// Flushes, and measures the steps anew.
   void on_view();
+  void on_commit(const CommitRecord& commit);
   /// `is_urgent` if the engine may be waiting for the commit, or grouping would save nothing.
   void finish_step(Step step, bool is_urgent);
 
@@ -30,6 +32,9 @@ class FlushScheduler {
   std::optional<std::pair<Step, TimePoint>> measurement_start_;
   Duration step_time_{};
   std::uint64_t group_step_count_ = 1;
+  /// From this size of a step on, the member with the most workers flushes every step, and may wait for its commit.
+  std::uint64_t min_large_step_bytes_ = std::numeric_limits<std::uint64_t>::max();
+  bool has_large_steps_ = false;
   Timer delay_timer_;
 };
 

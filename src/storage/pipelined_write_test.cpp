@@ -23,6 +23,27 @@ TEST(PipelinedWrite, OnlyNodesWithManyWorkersSendBeforeTheStepEnds) {
   }
 }
 
+TEST(PipelinedWrite, NodeWithLessThanAGroupDoesNotHoldBackLargeSteps) {
+  // Only node 0 has 3 patches, which fill a group. Each step waits for the previous commit, as under congestion.
+  StorageCluster cluster(3, {.patch_count = 7, .rewritten_bytes = 950'000}, {}, false, 8);
+  const auto measure_steps = [&] {
+    const Duration start_time = cluster.get_simulator().get_time();
+    EXPECT_TRUE(cluster.commit_steps(4));
+    return cluster.get_simulator().get_time() - start_time;
+  };
+  const Duration ungrouped_time = measure_steps();
+  for (int round = 0; round < 3; ++round) EXPECT_LT(measure_steps(), 3 * ungrouped_time / 2);
+}
+
+TEST(PipelinedWrite, RootLogsTheRetentionOfLargeStepsAtOnce) {
+  StorageCluster cluster(3, {.patch_count = 12, .rewritten_bytes = 2 << 20}, {.final_step = {100}, .keep_last = 1},
+                         false, 8);
+  const Duration start_time = cluster.get_simulator().get_time();
+  ASSERT_TRUE(cluster.commit_steps(3));
+  ASSERT_LT(cluster.get_simulator().get_time() - start_time, 900ms);
+  EXPECT_EQ(parse_retention_state(cluster.get_log().variables).horizon, Step{1});
+}
+
 TEST(PipelinedWrite, StepsOfSeveralGroupsSurviveAFailingDisk) {
   for (const Duration delay : {1ms, 5ms, 20ms}) {
     const PatchLayout layout{.patch_count = 40, .rewritten_bytes = 600'000, .static_chunk_count = 2};

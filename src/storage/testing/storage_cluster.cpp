@@ -152,7 +152,8 @@ void StorageCluster::start_epoch() {
   for (TestNode* node : list_nodes()) {
     const Machine& machine = get_machine(node->index);
     members.push_back({node->messenger.get_self(), node->get_disk_id(), machine.get_name(), machine.get_address(),
-                       failure_domains_.empty() ? machine.get_name() : failure_domains_.at(node->index), 1,
+                       failure_domains_.empty() ? machine.get_name() : failure_domains_.at(node->index),
+                       static_cast<std::uint32_t>(get_machine(node->index).get_platform().executor.get_worker_count()),
                        is_draining_[node->index]});
   }
   log_.epoch = log_.epoch + 1;
