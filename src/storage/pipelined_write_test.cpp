@@ -44,6 +44,21 @@ TEST(PipelinedWrite, RootLogsTheRetentionOfLargeStepsAtOnce) {
   EXPECT_EQ(parse_retention_state(cluster.get_log().variables).horizon, Step{1});
 }
 
+TEST(PipelinedWrite, ManyWorkersHoldCompressedStepsUpToTheSizeOfAnUncompressedOne) {
+  constexpr std::uint64_t kChunkCount = 1024;
+  const Buffer frame = Buffer::copy_from(std::vector<std::byte>(kChunkSizeBytes / 4));
+  for (const auto& [worker_count, expected_step] : {std::pair{1, 2}, {8, 5}}) {
+    StorageCluster cluster(3, {}, {}, false, worker_count);
+    PatchRecord record{.block_sizes = {kChunkCount * kChunkSizeBytes},
+                       .chunks = {kChunkCount, Chunk{.data = frame, .is_compressed = true}}};
+    while (!cluster.get_storage(0).is_congested()) {
+      record.step = record.step + 1;
+      cluster.get_storage(0).write_record(record);
+    }
+    EXPECT_EQ(record.step.value, expected_step);
+  }
+}
+
 TEST(PipelinedWrite, StepsOfSeveralGroupsSurviveAFailingDisk) {
   for (const Duration delay : {1ms, 5ms, 20ms}) {
     const PatchLayout layout{.patch_count = 40, .rewritten_bytes = 600'000, .static_chunk_count = 2};

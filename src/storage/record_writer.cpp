@@ -110,6 +110,7 @@ void RecordWriter::add_record(PatchRecord record) {
     group.data_bytes += chunk.data.size();
     held_bytes_ += chunk.data.size();
   }
+  for (const std::uint64_t size_bytes : record.block_sizes) group.block_bytes += size_bytes;
   group.records.push_back(std::move(record));
   if (group.data_bytes >= context_.get_write_limits().group_bytes) {
     group.is_flushed = true;
@@ -143,11 +144,12 @@ std::optional<std::uint32_t> RecordWriter::count_synced_domains(Step step) const
 }
 
 bool RecordWriter::is_congested() const {
+  const WriteLimits limits = context_.get_write_limits();
   std::uint64_t oldest_step_bytes = 0;
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first == groups_.begin()->first; ++entry) {
-    oldest_step_bytes += entry->second.data_bytes;
+    oldest_step_bytes += limits.holds_uncompressed_size ? entry->second.block_bytes : entry->second.data_bytes;
   }
-  return held_bytes_ > std::min(oldest_step_bytes + kExtraHeldBytes, context_.get_write_limits().max_held_bytes);
+  return held_bytes_ > std::min(oldest_step_bytes + kExtraHeldBytes, limits.max_held_bytes);
 }
 
 bool RecordWriter::is_flush_urgent(Step step) const {

@@ -37,6 +37,7 @@ class RecordWriter {
   struct RecordGroup {
     std::vector<PatchRecord> records;
     std::uint64_t data_bytes = 0;
+    std::uint64_t block_bytes = 0;  ///< Uncompressed, and with the unchanged chunks.
     bool is_flushed = false;
     bool is_modified = false;  ///< The application has changed its bytes, so it is never stored.
     SegmentPointer segment;    ///< Null until the group is appended.

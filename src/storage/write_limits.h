@@ -9,6 +9,8 @@ namespace nudge {
 struct WriteLimits {
   /// True if a step whose first group has been sent is flushed when it ends, without waiting for a group commit.
   bool flushes_large_steps;
+  /// True if compressed records of several steps may take the memory that one uncompressed step would.
+  bool holds_uncompressed_size;
   /// A group of records is sent before its step ends once it has this much data.
   std::uint64_t group_bytes;
   /// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
@@ -26,6 +28,7 @@ struct WriteLimits {
   constexpr std::uint64_t kMebibyte = 1 << 20;
   const bool is_pipelined = worker_count >= kMinPipelinedWorkerCount;
   return {.flushes_large_steps = is_pipelined,
+          .holds_uncompressed_size = is_pipelined,
           .group_bytes = (is_pipelined ? 2 : 32 * worker_count) * kMebibyte,
           .max_held_bytes = 256 * worker_count * kMebibyte,
           .min_mean_piece_bytes = is_pipelined ? 2048U : 16384U,
