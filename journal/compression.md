@@ -60,6 +60,33 @@ each plane. On the machines `drift` stores 12% fewer bytes than before, and refi
 
 The metadata of `uniform.toml` was 7% of a batch, half of it descriptors, so it is compressed too. That takes 0.2 ms a step. Its gain was not measured by itself.
 
+## Bit packing
+
+With nodes of many workers, LZ4 and its check were a quarter of the workers' time for `heat`. The table above showed that a code of the bit lengths is about as small, and it needs no search. Estimated stored share, by the
+number of second differences that share one width byte:
+
+| words per width | 2 | **4** | 8 | 16 |
+|---|---|---|---|---|
+| heat, 16^3, step 15 | 0.354 | 0.345 | 0.373 | 0.447 |
+| refined Euler, step 8 | 0.465 | 0.449 | 0.462 | 0.501 |
+| uniform Euler, step 100 | 0.640 | 0.623 | 0.625 | 0.648 |
+
+The design had guessed 32. But the first two words of each row have lower differences along x, and are far larger than the rest, so a group must be shorter than a row. Four words are also one AVX2 vector. Each lane has its
+own bit stream, and all lanes have the same position, so packing is a shift of the whole vector and has no branch. No library was used: those for bit packing that we know work on blocks of 128 integers or more.
+
+CPU nanoseconds per byte of `compress_chunk`, with its full decoding check, and the stored share. Best of 5 timings per chunk, on a loaded machine, where repeated runs differed by a third:
+
+| | heat | refined Euler | uniform Euler, step 100 | `light_kernel` (noise) |
+|---|---|---|---|---|
+| packed | 0.42, 0.346 | 0.41, 0.455 | 0.40, 0.622 | 0.46, 0.890 |
+| LZ4 | 1.09, 0.305 | 0.86, 0.416 | 0.83, 0.639 | 0.47, 0.876 |
+| Zstandard | 2.41, 0.279 | 2.05, 0.393 | 2.15, 0.612 | 1.18, 0.833 |
+
+The transform has an AVX2 clone too, whose gain was within that noise. In whole runs on an idle machine, a fixed price that selects packing lowered the CPU time of `heat` from 728 and 772 ms a step to 676, and left its elapsed time as it
+was. The measured price is 15 to 25 ns there, at which LZ4 is about as good, so runs use both.
+
+Only a batch with a packed frame has segment version 3. Replicas compact a segment independently and must get equal bytes, and a run's own older build must still read what `prune` has rewritten.
+
 ## The disk's time is not always lost
 
 Counting the disk's elapsed time was wrong after all. When 24 nodes sync on one disk together, each waits for the others' bytes too, though no worker waits. With the better
