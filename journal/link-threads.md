@@ -23,7 +23,8 @@ The simulator delays each such message by up to 200 us and sends it on the ordin
 by the first large send, which runs on a worker, and inherited its pinning and its low priority. They now start with the network.
 
 **Memory.** With a window of 48 MiB and 8 links per peer, a node of 64 workers and 6 MB of state took 167 MiB, where its bound is 130. Each link's arena had touched its own pages. The window is now at most half a step, and a
-sender uses one link per 3 MiB in flight: 122 to 126 MiB.
+sender uses one link per 3 MiB in flight: 122 to 126 MiB. Under a heavy load one run still took 146 MiB. The first step had also touched the arenas of the main links, while the data links opened. So a local
+peer now gets one link, which takes messages at once.
 
 ## Results
 

@@ -9,7 +9,8 @@ namespace nudge {
 
 class LinkThread::Connection final : public TcpConnection {
  public:
-  explicit Connection(LinkThread& thread) : TcpConnection(thread.context_), thread_(thread) {}
+  Connection(LinkThread& thread, DataLink::State state)
+      : TcpConnection(thread.context_), thread_(thread), link_state_(state) {}
 
   [[nodiscard]] DataLink::State get_link_state() const { return link_state_; }
   void close_link() {
@@ -34,7 +35,7 @@ class LinkThread::Connection final : public TcpConnection {
 
   LinkThread& thread_;
   NodeId peer_;
-  std::atomic<DataLink::State> link_state_ = DataLink::State::kOpening;
+  std::atomic<DataLink::State> link_state_;
 };
 
 class LinkThread::OutgoingLink final : public DataLink {
@@ -77,8 +78,8 @@ LinkThread::~LinkThread() {
   for (const ConnectionPointer& connection : connections_) connection->abort();
 }
 
-std::unique_ptr<DataLink> LinkThread::open_link(NodeId peer, const Address& address) {
-  auto connection = std::make_shared<Connection>(*this);
+std::unique_ptr<DataLink> LinkThread::open_link(NodeId peer, const Address& address, bool is_local) {
+  auto connection = std::make_shared<Connection>(*this, is_local ? DataLink::State::kOpen : DataLink::State::kOpening);
   asio::post(io_context_, [=, this] {
     add_connection(connection);
     connection->start_as_connector(address, peer);
@@ -87,7 +88,7 @@ std::unique_ptr<DataLink> LinkThread::open_link(NodeId peer, const Address& addr
 }
 
 void LinkThread::adopt_link(TcpConnection& accepted) {
-  auto connection = std::make_shared<Connection>(*this);
+  auto connection = std::make_shared<Connection>(*this, DataLink::State::kOpen);
   connection->take_session(accepted);
   asio::post(io_context_, [this, connection = std::move(connection)] {
     add_connection(connection);

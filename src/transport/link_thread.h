@@ -27,8 +27,9 @@ class LinkThread final : private Waker {
   /// After `loop` has stopped.
   ~LinkThread();
 
-  /// The result must not outlive this object.
-  [[nodiscard]] std::unique_ptr<DataLink> open_link(NodeId peer, const Address& address);
+  /// The result must not outlive this object. With `is_local` nothing can block the connection, so the link counts as
+  /// open at once, and its messages wait for the handshake.
+  [[nodiscard]] std::unique_ptr<DataLink> open_link(NodeId peer, const Address& address, bool is_local);
   /// Receives on the socket of `accepted`, whose handshake has just ended.
   void adopt_link(TcpConnection& accepted);
 

@@ -26,10 +26,10 @@ class LinkThreadTest : public testing::TestWithParam<bool> {
     std::ranges::fill(buffer.get_mutable_bytes(), static_cast<std::byte>(number));
     return buffer;
   }
-  void open_links(const TestEndpoint& receiver) {
+  void open_links(const TestEndpoint& receiver, std::size_t expected_count = 3) {
     sender.add_peer(receiver);
     links = sender.run_locked([&] { return sender.network->open_data_links(receiver.id); });
-    ASSERT_EQ(links.size(), 3);
+    ASSERT_EQ(links.size(), expected_count);
   }
   [[nodiscard]] bool wait_for_state(DataLink::State state) {
     return sender.wait_until(
@@ -82,7 +82,7 @@ TEST_P(LinkThreadTest, DestroyingALinkClosesBothEndsAndKeepsTheMainLink) {
   sender.add_peer(receiver);
   sender.send(receiver.id, Lane::kControl, 0);
   ASSERT_TRUE(receiver.wait_for_messages(1));
-  open_links(receiver);
+  open_links(receiver, GetParam() ? 1 : 3);
   ASSERT_TRUE(wait_for_state(DataLink::State::kOpen));
   for (const auto& link : links) sender.run_locked([&] { link->send_message(0, {create_numbered_payload(0)}); });
   ASSERT_TRUE(receiver.wait_for_messages(1 + links.size()));

@@ -124,10 +124,14 @@ class LinkTable final : public TcpNetwork {
     std::vector<std::unique_ptr<DataLink>> links;
     const std::optional<Address> address = link_thread_count_ > 0 ? handler_->find_address(peer) : std::nullopt;
     if (!address) return links;
+    // Each local link has an arena of its own, and only one copy to make, so one is enough.
+    const bool is_local = is_connected(peer) && links_by_peer_.at(peer).front()->is_private();
     // The first links are used most, so they are on other threads for the next peer.
     ++opened_group_count_;
-    for (std::size_t index = 0; index < link_threads_.size(); ++index)
-      links.push_back(link_threads_[(opened_group_count_ + index) % link_threads_.size()].open_link(peer, *address));
+    for (std::size_t index = 0; index < link_threads_.size() && !(is_local && index > 0); ++index) {
+      LinkThread& thread = link_threads_[(opened_group_count_ + index) % link_threads_.size()];
+      links.push_back(thread.open_link(peer, *address, is_local));
+    }
     return links;
   }
 
