@@ -41,3 +41,27 @@ Philox4x64 has a counter wide enough for the id, the step, the execution and the
 A loan carries every block that its tasks declare, whatever their ranges. So the tasks of a split patch get their shares
 as messages from their own patch, and return their results likewise. That also avoids the copy-on-write of a block that
 is still being stored. `PatchEditor::read_block` makes that copy too, which is why `get_block_size` exists.
+
+## Speed
+
+`benchmarks/mesh_peers/amrex_neutrals.cpp` has the problem of `examples/neutrals` on one level of 256^2 cells, with
+AMReX's pure SoA particles, local redistribution and `-O3 -march=native`. These are elapsed seconds for 100 steps of
+dt = 1e-4, start included, in 3 alternating runs on 16 cores of a shared machine under heavy load. Nudge had 3 nodes of
+4 workers and `-O2`, and committed only the last step. AMReX had 12 ranks and wrote nothing.
+
+| case | Nudge | AMReX | Nudge's speed | goal |
+|---|---|---|---|---|
+| 16 particles per cell | 2.13, 2.09, 2.25 | 1.44, 1.49, 1.70 | 0.7x | 1.5x |
+| A puff of 10,000 per step into 2 patches; AMReX balances every 10 steps | 2.36, 2.54, 2.80 | 2.58, 3.69, 2.91 | 1.1x | 3x |
+
+With every step committed on 3 nodes, single runs took 3.5 and 5.9 s, before the last change below. Both goals are missed.
+
+- Even particles: the workers were idle for 51% of the run, of which waits for the reduction of `moves` were 24 points.
+  A promise of the largest distance would remove that reduction. On one core, 33% of the time is the kernel, 12% Philox,
+  and 25% clearing and copying memory, because `resize_block` can neither leave bytes uninitialized nor shrink in place.
+- Clustered particles: the workers were idle for 81%. One task collects a patch's particles, which took 0.84 s of a
+  2.5 s run, mostly in two patches. A fifth of all CPU time is the kernel's clearing of new pages. Collecting in
+  parallel needs a block that several tasks fill without its being cleared first.
+- One task per share, in place of one that splits the patch, took the clustered case from 3.36, 2.65 and 3.37 s to the
+  times above.
+- g++ 12 compiles `std::ranges::copy` of bytes to a loop. `std::copy_n` calls `memmove`.

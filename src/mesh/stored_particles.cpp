@@ -9,6 +9,7 @@ namespace nudge::mesh {
 
 std::string StoredSpecies::format_members() const {
   std::vector<std::string> words;
+  words.reserve(members.size());
   for (const auto& [member_name, type, element_count, offset] : members)
     words.push_back(fmt::format("{}:{}:{}:{}", member_name, type, element_count, offset));
   return fmt::format("{}", fmt::join(words, " "));

@@ -95,7 +95,7 @@ void ParticleKernel::compile(Program& program) {
   ExchangeOperation::compile(program);
   outputs_.transit_block =
       program.reserve_block(fmt::format("particles in transit {}", scope.is_in_subcycle ? index : 0));
-  split_task_ = program.add_task_type(name + ".split", std::bind_front(&ParticleKernel::split_particles, this));
+  split_task_ = program.add_task_type(name + ".split", std::bind_front(&ParticleKernel::send_share, this));
   kernel_task_ = program.add_task_type(name, std::bind_front(&ParticleKernel::run_kernel, this));
 }
 
@@ -126,13 +126,11 @@ std::size_t ParticleKernel::count_summed_values(const PatchStage& stage) const {
 
 void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const int task_count = count_tasks(stage);
-  if (task_count > 1) {
-    builder.add_task(split_task_, 0, TaskKind::kCommunication);
-    for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
-      builder.reads(declared_species_[slot].species->block);
-      for (int task_index = 0; task_index < task_count; ++task_index)
-        builder.sends(stage.id, get_task_tag(stage, task_index, kFirstShare + slot));
-    }
+  for (int task_index = 0; task_index < task_count && task_count > 1; ++task_index) {
+    builder.add_task(split_task_, task_index, TaskKind::kCommunication);
+    for (std::size_t slot = 0; slot < declared_species_.size(); ++slot)
+      builder.reads(declared_species_[slot].species->block)
+          .sends(stage.id, get_task_tag(stage, task_index, kFirstShare + slot));
   }
   for (int task_index = 0; task_index < task_count; ++task_index) declare_kernel_task(stage, builder, task_index);
   add_first_round(builder);
@@ -166,21 +164,19 @@ void ParticleKernel::declare_kernel_task(const PatchStage& stage, StageBuilder& 
   declare_awaits(stage, builder);
 }
 
-void ParticleKernel::split_particles(const PatchStage& stage, TaskContext& task) const {
-  const int task_count = count_tasks(stage);
+void ParticleKernel::send_share(const PatchStage& stage, TaskContext& task) const {
+  const auto task_index = static_cast<int>(task.get_argument());
   for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
     const SpeciesData& species = *declared_species_[slot].species;
     const ConstBytes bytes = task.read_block(species.block);
-    const auto get_offset = [&](int task_index) {
-      return bytes.size() / species.size_bytes * task_index / task_count * species.size_bytes;
+    const auto get_offset = [&](int share_index) {
+      return bytes.size() / species.size_bytes * share_index / count_tasks(stage) * species.size_bytes;
     };
-    for (int task_index = 0; task_index < task_count; ++task_index) {
-      const ConstBytes share = bytes.first(get_offset(task_index + 1)).subspan(get_offset(task_index));
-      const MutableBytes message = task.send(stage.id, get_task_tag(stage, task_index, kFirstShare + slot),
-                                             share.size() + sizeof(std::uint64_t));
-      std::copy_n(share.data(), share.size(), message.data());
-      view_as<std::uint64_t>(message).back() = get_id_counter(bytes) + task_index;
-    }
+    const ConstBytes share = bytes.first(get_offset(task_index + 1)).subspan(get_offset(task_index));
+    const MutableBytes message =
+        task.send(stage.id, get_task_tag(stage, task_index, kFirstShare + slot), share.size() + sizeof(std::uint64_t));
+    std::copy_n(share.data(), share.size(), message.data());
+    view_as<std::uint64_t>(message).back() = get_id_counter(bytes) + task_index;
   }
 }
 

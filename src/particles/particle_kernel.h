@@ -47,7 +47,7 @@ class ParticleKernel final : public ExchangeOperation {
   [[nodiscard]] MessageTag get_task_tag(const PatchStage& stage, int task_index, std::size_t message) const;
   [[nodiscard]] std::size_t count_summed_values(const PatchStage& stage) const;
   void declare_kernel_task(const PatchStage& stage, StageBuilder& builder, int task_index) const;
-  void split_particles(const PatchStage& stage, TaskContext& task) const;
+  void send_share(const PatchStage& stage, TaskContext& task) const;
   void run_kernel(const PatchStage& stage, TaskContext& task) const;
   /// The contributions and amounts of all tasks, combined in their order. Valid until this thread's next call.
   [[nodiscard]] std::span<double> combine_summaries(const PatchStage& stage, const TaskContext& task) const;
