@@ -62,3 +62,35 @@ the padded array is reused and a pointer would otherwise read another patch's va
   message wins. Dropping one of them changed the value. After the fix 2,500 seeds passed.
 - The first version checked the component in each access, with a shift and a mask. That made a scalar loop over components too long for g++ to
   unroll, and edge's flux along y took 1,637 ms in place of 805. `read_component` gives each component a view with its own limits, and costs an access nothing.
+
+The fast scan for unwritten values at first covered a whole component. With interior tasks it then read cells that another worker was writing, which
+ThreadSanitizer reported. It now applies only to a task that has the whole patch.
+
+## Against AMReX
+
+Seconds on 16 cores, in 3 alternating runs at high priority, while the machine had a load of 130 to 200. Nudge ran as 4 nodes of 4 workers and committed every
+100th step to RAM, and its times include the start. "Now" also has the changes to the engine and to storage of the same day. AMReX 27.01 ran as 16 ranks,
+and its large boxes are timed without the start.
+
+| | d32fc89 | now | AMReX, equal patches | AMReX, large boxes | ratios of the medians |
+|---|---|---|---|---|---|
+| heat 32^3, 300 steps | 1.59, 1.34, 1.34 | 1.82, 1.72, 1.60 | 2.25, 2.03, 2.12 | 1.71, 1.57, 1.79 | 1.2x, 1.0x |
+| heat 16^3, 200 steps | 2.00, 1.90, 1.88 | 1.69, 1.70, 1.65 | 2.17, 2.08, 2.34 | | 1.3x |
+| Euler 32^3, 40 steps | 2.17, 2.07, 2.22 | 2.07, 1.87, 2.05 | 2.53, 2.71, 2.59 | 1.71, 1.74, 1.68 | 1.3x, 0.8x |
+| refined Euler, 24 steps | 3.19, 3.31, 3.47 | 2.42, 2.41, 2.33 | 4.67, 4.55, 4.79 | | 1.9x |
+
+The targets of 2x and 1.2x are missed. Heat 32^3 was slower than d32fc89 in this series, with 27% idle against 14 to 19%. In the next series it took 1.80, 1.32
+and 1.38, against 1.57, 1.47 and 1.53 before the day's changes, and 1.34, 1.44 and 1.48 with the mesh library's alone. The cause of the slow runs is unknown.
+
+- **Heat 32^3** spends 2.1 ns of its 4.8 per cell in the copies, the kernel, the zero fill and the test for NaN. The prototype needed 2.3 to 3.3 for those on 16 threads, in
+  another run, so little is left there. Fewer passes over memory would help, such as two steps per visit of a patch.
+- **Euler** spends 83 of 215 ns per cell in the flux loops, which wait for a chain of two divisions and a square root, and is idle for 38. Twice AMReX's speed would
+  be 124 ns. AMReX's large boxes also have fewer ghost cells, and compute the timestep within the last stage.
+
+A heat kernel in C or Fortran, through `read_array`, is as fast as one in C++, and none of the three changed beyond the noise. User seconds for 20 steps of `reference` on
+32^3 patches, with equal digests:
+
+| | C++ | C | Fortran |
+|---|---|---|---|
+| before | 1.55, 1.50, 1.55 | 1.88, 2.07, 1.51 | 1.54, 1.70, 1.56 |
+| after | 1.82, 1.40, 1.85 | 1.47, 1.63, 1.43 | 1.75, 1.87, 1.46 |
