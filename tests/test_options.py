@@ -148,3 +148,10 @@ def test_run_makes_an_existing_secret_private(data_directory: Path) -> None:
     secret_file.chmod(0o644)
     run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--steps", 1, "--data-dir", data_directory)
     assert stat.S_IMODE(secret_file.stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("command", [["reference"], ["simulate", "--nodes", 3]])
+def test_halos_larger_than_the_patch_get_a_warning(command):
+    arguments = [*command, SMALL_WORKLOAD, "--steps", 1, "--set", "mesh.halo_width=2"]
+    assert "warning: the halos of field 'state' are 200%" in run_nudge(*arguments, "--set", "mesh.patch_cells=4").stderr
+    assert "halos" not in run_nudge(*arguments, "--set", "mesh.patch_cells=16").stderr

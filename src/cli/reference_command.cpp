@@ -115,6 +115,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
                                                 : open_source_run(options.source, options.workload, create_application);
   const Workload workload = load_workload(options.workload, 1, create_application);
   check_outputs(options, workload, source.get());
+  print_application_warnings(workload);
 
   retain_freed_memory();
   const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload);

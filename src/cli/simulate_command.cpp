@@ -248,6 +248,7 @@ void check_options(const SimulateOptions& options, Step final_step) {
 ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFactory& create_application) {
   redirect_application_output();
   const Workload workload = load_workload(options.run.workload, options.run.node_count, create_application);
+  print_application_warnings(workload);
   check_options(options, workload.final_step);
   SimulationOptions simulation = build_simulation_options(options, workload);
   check_output_path(options.run.workload.report_path);

@@ -19,7 +19,8 @@ struct ReferencePatch {
   PatchExecution execution;
   std::optional<StepEnd> step_end;
   Token token;  ///< At the start of the step.
-  std::vector<PatchMessage> inbox;
+  std::vector<PatchMessage> inbox;  ///< Not offered to any stage yet.
+  std::multimap<std::pair<PatchId, MessageTag>, PatchMessage> early_messages;  ///< By source and tag.
   TaskOutputs outputs;
   AppliedWork work;
   bool has_progressed = false;
@@ -104,6 +105,14 @@ class ReferenceRun {
     return index < patches_.size() && &patch == &patches_[index];
   }
 
+  static void deliver_early_messages(ReferencePatch& patch, std::vector<TaskIndex>& ready_tasks) {
+    for (const StageGraph::Port& port : patch.execution.get_graph().get_receives()) {
+      const auto [begin, end] = patch.early_messages.equal_range({port.peer, port.tag});
+      for (auto entry = begin; entry != end; ++entry) patch.execution.deliver_message(entry->second, ready_tasks);
+      patch.early_messages.erase(begin, end);
+    }
+  }
+
   /// Runs every task whose inputs are present, in the order of declaration.
   void advance_patch(ReferencePatch& patch) const {
     PatchExecution& execution = patch.execution;
@@ -114,8 +123,13 @@ class ReferenceRun {
         if (checker_) checker_->check_stage_function(execution, is_sampled(patch));
         execution.begin_stage(application_);
         patch.disjoint_writes = {};
+        deliver_early_messages(patch, ready_tasks);
       }
-      std::erase_if(patch.inbox, [&](auto& message) { return execution.deliver_message(message, ready_tasks); });
+      for (PatchMessage& message : patch.inbox) {
+        if (execution.deliver_message(message, ready_tasks)) continue;
+        patch.early_messages.emplace(std::pair(message.source, message.tag), std::move(message));
+      }
+      patch.inbox.clear();
       const std::span<const StageGraph::Await> awaits = execution.get_graph().get_awaits();
       for (std::size_t index = 0; index < awaits.size(); ++index) {
         const auto result = results_.find(awaits[index].key);
@@ -185,6 +199,7 @@ class ReferenceRun {
     for (ReferencePatch& patch : patches_) {
       work_ += std::exchange(patch.work, {});
       patch.inbox.clear();
+      patch.early_messages.clear();
       std::ranges::move(patch.step_end->spawned, std::back_inserter(children));
       if (patch.step_end->continues) patch.step_end.reset();
     }
