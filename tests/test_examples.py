@@ -101,7 +101,8 @@ def test_fortran_wave_matches_the_standing_wave(tmp_path: Path) -> None:
     (tmp_path / "input.toml").write_text("cells = 32\npatch_cells = 8\n")
     run_program("fortran_wave", "reference", tmp_path / "input.toml", "--steps", 30, "--export-step", 30, "--format",
                 "plotfile", "--output", tmp_path / "plt")
-    cells = yt.load(str(tmp_path / "plt")).all_data()
+    dataset = yt.load(str(tmp_path / "plt"))  # Its regions hold only a weak reference to it.
+    cells = dataset.all_data()
     mode = np.prod([np.sin(2 * np.pi * np.asarray(cells["index", axis])) for axis in "xyz"], axis=0)
     phase = 2 * np.arcsin(0.5 * np.sqrt(3) * np.sin(np.pi / 32))  # Per step of the discrete scheme.
     expected = mode * np.cos(30.5 * phase) / np.cos(0.5 * phase)

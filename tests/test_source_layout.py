@@ -49,7 +49,8 @@ def test_type_names_in_headers_are_unique_per_namespace() -> None:
     for header in [*ROOT.glob("src/**/*.h"), *ROOT.glob("include/nudge/*.h")]:
         for namespace, body in re.findall(r"^namespace ([\w:]+) \{$(.*?)^\}  // namespace \1$", header.read_text(),
                                           re.MULTILINE | re.DOTALL):
-            for name in re.findall(r"^(?:struct|class|enum class) (\w+)[^;\n]*\{", body, re.MULTILINE):
+            for name in re.findall(r"^(?:struct|class|enum class) (?:alignas\(.*?\) )?(\w+)[^;\n]*\{", body,
+                                   re.MULTILINE):
                 headers_by_type[f"{namespace}::{name}"].append(header.name)
     assert "nudge::ReplicatedState" in headers_by_type
     assert {name: headers for name, headers in headers_by_type.items() if len(headers) > 1} == {}
