@@ -57,7 +57,9 @@ dt = 1e-4, start included, in 3 alternating runs on 16 cores of a shared machine
 With every step committed on 3 nodes, single runs took 3.5 and 5.9 s, before the last change below. Both goals are missed.
 
 - Even particles: the workers were idle for 51% of the run, of which waits for the reduction of `moves` were 24 points.
-  A promise of the largest distance would remove that reduction. On one core, 33% of the time is the kernel, 12% Philox,
+  `set_max_patch_crossings(2)` removes that reduction. In a second series it took 1.10, 1.31 and 1.45 s, against 1.62,
+  1.55 and 1.47 s without it, and 2.51, 1.55 and 1.30 s for AMReX, which makes the same promise. The clustered case then
+  took 3.02, 2.91 and 3.69 s, which is no gain. On one core, 33% of the time is the kernel, 12% Philox,
   and 25% clearing and copying memory, because `resize_block` can neither leave bytes uninitialized nor shrink in place.
 - Clustered particles: the workers were idle for 81%. One task collects a patch's particles, which took 0.84 s of a
   2.5 s run, mostly in two patches. A fifth of all CPU time is the kernel's clearing of new pages. Collecting in
@@ -65,3 +67,5 @@ With every step committed on 3 nodes, single runs took 3.5 and 5.9 s, before the
 - One task per share, in place of one that splits the patch, took the clustered case from 3.36, 2.65 and 3.37 s to the
   times above.
 - g++ 12 compiles `std::ranges::copy` of bytes to a loop. `std::copy_n` calls `memmove`.
+- Generating the first words of 32 particles together gave 1.79, 1.49 and 1.50 s of CPU time against 1.59, 1.58 and
+  1.67 s. That is within the noise, and it would tax kernels that rarely draw, so it was dropped.

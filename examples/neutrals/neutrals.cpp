@@ -109,13 +109,15 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
     }
     region.contribute(neutral_mass, puff_mass);
   };
-  simulation.add_particle_kernel("advance_neutrals", advance_neutrals)
-      .moves(neutrals)
+  auto advance = simulation.add_particle_kernel("advance_neutrals", advance_neutrals);
+  advance.moves(neutrals)
       .reads(ions)
       .reads(temperature)
       .adds_to(ions)
       .contributes(neutral_mass)
       .set_particles_per_task(static_cast<int>(input.get_integer("particles_per_task", 20000, 1, 1000000000)));
+  if (const auto count = input.get_integer("max_patch_crossings", 0, 0, 32); count > 0)
+    advance.set_max_patch_crossings(static_cast<int>(count));
 
   simulation.add_flux_update("diffuse_ions", ions, dt, [=](Region& region, auto axis, const OutputView& flux) {
     const InputView density = region.read(ions);

@@ -195,6 +195,9 @@ class ParticleKernelBuilder {
   /// Splits a patch with more particles into up to 256 tasks, which other workers and nodes can run. The kernel is
   /// called once in each, with a share of the particles.
   ParticleKernelBuilder& set_particles_per_task(int particle_count);
+  /// Promises that no particle enters more than this many patches, up to 32, in one execution. That saves the global
+  /// reduction of moves. A particle that has not arrived by then fails the step.
+  ParticleKernelBuilder& set_max_patch_crossings(int crossing_count);
 
   enum class Access : std::uint8_t { kRead, kWrite, kMove };
 

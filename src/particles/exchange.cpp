@@ -3,8 +3,15 @@
 namespace nudge::mesh {
 namespace {
 
-/// A message's tag has 8 bits for the round.
-constexpr int kMaxRoundCount = 32;
+void check_all_arrived(const ParticleOutputs& outputs, const Parcel& remainder) {
+  for (const SpeciesData* species : outputs.species) {
+    const ConstBytes bytes = remainder.get_section(get_particle_section(*species, Delivery::kInTransit));
+    if (bytes.empty()) continue;
+    throw Error(fmt::format(
+        "{} has not arrived after {} patches; raise or omit set_max_patch_crossings, or reduce the timestep",
+        species->describe_particle(&bytes[sizeof(ParticlePath)]), *outputs.max_crossing_count));
+  }
+}
 
 /// A stage that only continues an exchange.
 class LaterExchange final : public ExchangeOperation {
@@ -115,6 +122,8 @@ void ExchangeOperation::compile(Program& program) {
 }
 
 int ExchangeOperation::count_usual_rounds(const Program& program) const {
+  if (const std::optional<int> count = get_outputs().max_crossing_count)
+    return std::max(*count, program.topology.get_dimension_count());
   // A path along a face between levels can pass through one more patch.
   const bool has_detours = get_outputs().moves_particles && program.topology.get_options().max_level > 0;
   return program.topology.get_dimension_count() + (has_detours ? 1 : 0);
@@ -210,6 +219,7 @@ void ExchangeOperation::collect_arrivals(const PatchStage& stage, TaskContext& t
     });
   }
   for (const Field field : accesses.written_fields) open_deposit_field(stage, task, field);
+  if (outputs.max_crossing_count) check_all_arrived(outputs, remainder);
   remainder.encode_to(task.resize_block(outputs.transit_block, remainder.get_size_bytes(), Lifetime::kStep));
   for (const SpeciesData* species : outputs.species) {
     std::vector<ConstBytes> arrivals;

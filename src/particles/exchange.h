@@ -8,11 +8,15 @@
 
 namespace nudge::mesh {
 
+/// Of one stage. A message's tag has 8 bits for the round.
+inline constexpr int kMaxRoundCount = 32;
+
 /// What one kernel changes.
 struct ParticleOutputs {
   std::vector<const SpeciesData*> species;
   std::vector<DepositTarget> deposits;
   bool moves_particles = false;
+  std::optional<int> max_crossing_count;
   BlockId transit_block = 0;  ///< A parcel of what is still in transit between two stages.
 };
 
@@ -58,7 +62,7 @@ class ExchangeOperation : public Operation {
   void for_each_parcel(const PatchStage& stage, const ExchangePlan& plan, int round, bool is_received,
                        const Function& function) const;
   [[nodiscard]] bool counts_remaining_rounds(const ExchangePlan& plan) const {
-    return plan.is_final && get_outputs().moves_particles;
+    return plan.is_final && get_outputs().moves_particles && !get_outputs().max_crossing_count;
   }
   void run_round(const PatchStage& stage, TaskContext& task) const;
   void collect_arrivals(const PatchStage& stage, TaskContext& task) const;

@@ -68,6 +68,12 @@ ParticleKernelBuilder& ParticleKernelBuilder::set_particles_per_task(int particl
   return *this;
 }
 
+ParticleKernelBuilder& ParticleKernelBuilder::set_max_patch_crossings(int crossing_count) {
+  check_range(kernel_->name, "max_patch_crossings", crossing_count, 1, kMaxRoundCount);
+  kernel_->outputs_.max_crossing_count = crossing_count;
+  return *this;
+}
+
 void ParticleKernel::add_deposit(const DepositTarget& target) {
   if (target.field.index >= program_.fields.size())
     throw Error(fmt::format("'{}' uses a field of another simulation", name));

@@ -302,6 +302,20 @@ TEST(Particles, AreNamedIfTheyBreakARule) {
   }}).expect_error([](Tracer& tracer) { tracer.position[0] -= 0.1; }, "the wall rule has left");
 }
 
+TEST(Particles, NeedNoReductionWithinAPromisedNumberOfCrossings) {
+  const auto run_flight = [](std::optional<int> crossing_count) {
+    LatticeProgram program({.wall = reflect_tracer});
+    const auto move = [&](ParticleRegion& region) {
+      region.update_particles(program.tracers, [](Tracer& tracer) { tracer.position[0] += 0.3; });
+    };
+    auto kernel = program.simulation.add_particle_kernel("move", move).moves(program.tracers);
+    if (crossing_count) kernel.set_max_patch_crossings(*crossing_count);
+    return run_simulation(program.simulation, 3).back().commit.digest;
+  };
+  EXPECT_TRUE(run_flight(4) == run_flight(std::nullopt));
+  EXPECT_THAT([&] { return run_flight(2); }, ThrowsMessage<Error>(HasSubstr("has not arrived after 2 patches")));
+}
+
 TEST(Particles, TakeTheSideOfAnXPointThatTheirPathDoes) {
   // The upper face of root (0, 0) leads to root (0, 2).
   Simulation<2> simulation({.root_patches = {2, 3},
