@@ -75,14 +75,14 @@ test-asan:
 	scripts/install-dependencies test
 	$(call build_preset,asan,build-asan,nudge_program unit_tests,$(call divide_jobs,2))
 	$(call run_ctest,build-asan) --label-regex unit
-	$(call run_pytest,build-asan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py
+	$(call run_pytest,build-asan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py tests/test_data_links.py
 
 # Only the components that start threads have unit tests worth running here.
 test-tsan:
 	scripts/install-dependencies test
 	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test,$(call divide_jobs,4))
 	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport)$$'
-	$(call run_pytest,build-tsan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py
+	$(call run_pytest,build-tsan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py tests/test_data_links.py
 
 # Builds outside projects and the examples against the packages, which takes minutes on few cores, and runs the job
 # script under Slurm, whose Debian packages enable system services.

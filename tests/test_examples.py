@@ -63,7 +63,8 @@ def test_heat_matches_the_spreading_gaussian(tmp_path: Path) -> None:
     step_count, setup_step_count = 1002, 2
     run_program("heat", "reference", "--steps", step_count, "--export-step", step_count, "--format", "plotfile",
                 "--output", tmp_path / "plt")
-    cells = yt.load(str(tmp_path / "plt")).all_data()
+    dataset = yt.load(str(tmp_path / "plt"))
+    cells = dataset.all_data()
     x, y = (np.asarray(cells["index", axis]) - 0.5 for axis in "xy")
     spread = 0.002 + 4 * (step_count - setup_step_count) * 0.2 / 512**2
     expected = 0.002 / spread * np.exp(-(x * x + y * y) / spread)
@@ -76,7 +77,8 @@ def test_heat_is_conserved(name: str, step_count: int, radius_exponent: int, tmp
         output = tmp_path / f"plt{step}"
         run_program(name, "reference", "--steps", step, "--export-step", step, "--format", "plotfile",
                     "--output", output)
-        cells = yt.load(str(output)).all_data()
+        dataset = yt.load(str(output))
+        cells = dataset.all_data()
         weights = np.asarray(cells["index", "dx"])**2 * np.asarray(cells["index", "x"])**radius_exponent
         return float(np.sum(np.asarray(cells["boxlib", "temperature"]) * weights)), len(weights)
 

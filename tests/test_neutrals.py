@@ -47,7 +47,8 @@ def test_a_plotfile_has_the_particles(client: nudge.Client, directory: Path, tmp
     expected = expected[np.argsort(expected["id"])]
     run_program("neutrals", "export", "--data-dir", directory / "run", "--step", STEP_COUNT, "--format", "plotfile",
                 "--output", tmp_path / "plt", *options)
-    data = yt.load(str(tmp_path / "plt")).all_data()
+    dataset = yt.load(str(tmp_path / "plt"))
+    data = dataset.all_data()
     order = np.argsort(data["neutrals", "particle_id"].d)
     for name, values in {"id": expected["id"], "position_y": expected["position"][:, 1],
                          "velocity_0": expected["velocity"][:, 0], "mass": expected["mass"]}.items():
