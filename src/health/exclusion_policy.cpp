@@ -50,6 +50,7 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
     }
   }
   view_ = view;
+  analyzer_.set_member_count(view->get_size());
   analyzer_.set_degraded_nodes(degraded_nodes_);
   requested_changes_.clear();
   request_timer_.cancel();

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "collective/tree.h"
+#include "health/sample_filter.h"
+#include "nudge/core.h"
 
 namespace nudge {
 namespace {
@@ -17,6 +19,8 @@ constexpr double kToleratedStallRatio = 0.75;
 constexpr double kReadmissionStallRatio = 3;
 /// Writers may avoid a disk that was this busy, so only probes show whether it is still slow.
 constexpr double kProbedDiskFraction = 0.5;
+constexpr Duration kSampleForwardingTime = std::chrono::microseconds(1);
+constexpr Duration kSampleAnalysisTime = std::chrono::microseconds(4);
 
 }  // namespace
 
@@ -40,6 +44,7 @@ HealthMonitor::HealthMonitor(const Platform& platform, Messenger& messenger, Con
 }
 
 void HealthMonitor::on_view(const ViewPointer& view) {
+  view_ = view;
   meter_.on_view(view);
   prober_.on_view(*view);
   policy_.on_view(view);
@@ -86,8 +91,13 @@ void HealthMonitor::add_samples(NodeId source, const std::vector<WaitSample>& sa
 
 void HealthMonitor::forward_samples() {
   awaited_sources_ = sources_;
-  const std::map<NodeId, WaitSample> samples = std::exchange(samples_, {});
-  if (!parent_) return policy_.add_round(samples, callbacks_.get_counters().computed_step);
+  std::map<NodeId, WaitSample> samples = std::exchange(samples_, {});
+  charge_simulated_time(kSampleForwardingTime * std::ssize(samples));
+  if (view_) remove_ordinary_samples(samples, *view_);
+  if (!parent_) {
+    charge_simulated_time(kSampleAnalysisTime * std::ssize(samples));
+    return policy_.add_round(samples, callbacks_.get_counters().computed_step);
+  }
   // Reductions and commit reports take the same tree, so the report seldom needs a write of its own.
   const auto values = std::views::values(samples);
   messenger_.send_within(*parent_, Report{{values.begin(), values.end()}}, WaitAnalyzer::kRoundDuration / 2);

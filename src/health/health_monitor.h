@@ -46,6 +46,7 @@ class HealthMonitor final : public WaitObserver {
   TimePoint epoch_start_time_;
   Timer sample_timer_;
 
+  ViewPointer view_;
   std::optional<NodeId> parent_;
   std::set<NodeId> sources_;              ///< This node and its active children.
   std::set<NodeId> awaited_sources_;      ///< In the current round.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "health/sample_filter.h"
+
 namespace nudge {
 namespace {
 
@@ -100,7 +102,8 @@ void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& sampl
   const auto list_values = [&](auto get_value) {
     std::vector<double> values;
     for (const auto& [node, sample] : samples) {
-      if (!degraded_nodes_.contains(node)) values.push_back(std::invoke(get_value, sample));
+      if (!degraded_nodes_.contains(node) && is_representative(node, member_count_))
+        values.push_back(std::invoke(get_value, sample));
     }
     return values;
   };

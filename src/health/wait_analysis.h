@@ -22,6 +22,8 @@ class WaitAnalyzer {
   /// Rounds are this far apart.
   static constexpr Duration kRoundDuration = std::chrono::seconds(1);
 
+  /// See is_representative.
+  void set_member_count(std::size_t member_count) { member_count_ = member_count; }
   /// Their samples measure their probes.
   void set_degraded_nodes(std::set<NodeId> nodes);
   /// It may have been evicted for being slow, so one costly round right after its return suffices.
@@ -37,7 +39,7 @@ class WaitAnalyzer {
   [[nodiscard]] double get_task_fraction() const { return typical_.task_fraction; }
 
  private:
-  /// Medians over the active members.
+  /// Medians over the active, representative members.
   struct TypicalNode {
     std::map<Resource, double> delays;
     std::map<Resource, double> units_per_second;
@@ -73,6 +75,7 @@ class WaitAnalyzer {
   [[nodiscard]] std::map<NodeId, double> estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const;
   [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);
 
+  std::size_t member_count_ = 0;
   std::set<NodeId> degraded_nodes_;
   TypicalNode typical_;
   std::map<NodeId, Excesses> excesses_;  ///< Of the last round.

@@ -50,7 +50,11 @@ void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64
   if (times.send_time == Duration::zero()) return;
   const TimePoint now = platform_.clock.get_time();
   const Duration clock_difference = now.time_since_epoch() - times.send_time;
-  if (clock_difference < peer.min_clock_difference.value_or(Duration::max())) {
+  // The first message may have waited for its link or for the start of the cluster. If no other followed, it would
+  // lengthen every round trip until it expires.
+  if (peer.expiry_time == TimePoint{}) {
+    peer.expiry_time = now;
+  } else if (clock_difference < peer.min_clock_difference.value_or(Duration::max())) {
     peer.min_clock_difference = clock_difference;
     peer.fastest_message_bytes = static_cast<float>(size_bytes);
     peer.expiry_time = now + kClockDifferenceLifetime;
