@@ -82,7 +82,13 @@ void StepSummary::merge_summary(const StepSummary& other) {
   are_ids_sorted_ = false;
 }
 
+void StepSummary::remove_matched_destinations() {
+  std::erase_if(ids_.references,
+                [this](const PatchReference& reference) { return reference.sender && count_matches(reference) > 0; });
+}
+
 StepSummary StepSummary::create_report() {
+  remove_matched_destinations();
   StepSummary report = create_report_without_references();
   report.has_omitted_references_ = has_omitted_references_;
   report.ids_.references = ids_.references;
@@ -90,8 +96,6 @@ StepSummary StepSummary::create_report() {
 }
 
 StepSummary StepSummary::create_report_without_references() {
-  std::erase_if(ids_.references,
-                [this](const PatchReference& reference) { return reference.sender && count_matches(reference) > 0; });
   StepIds ids = std::exchange(ids_, {});
   StepSummary report = *this;
   ids_ = std::move(ids);

@@ -62,9 +62,11 @@ class StepSummary {
   void add_merge_edge(MergeEdge edge);
   void merge_summary(const StepSummary& other);
 
+  /// Drops the references to destinations that are among this summary's patches. Sorts the ids.
+  void remove_matched_destinations();
   /// Returns what other nodes need: no lists of patches, and no destinations that are among those patches.
   [[nodiscard]] StepSummary create_report();
-  /// As create_report, but without the references either. has_references tells whether there are any.
+  /// Has neither lists of patches nor references. has_references tells whether there are any.
   [[nodiscard]] StepSummary create_report_without_references();
   /// True if the summary includes every activation of the step.
   [[nodiscard]] bool is_complete() const;

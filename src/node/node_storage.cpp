@@ -131,9 +131,8 @@ class NodeStorage final : public Storage {
     is_congested_ |= writer_.is_congested() || quarantine_.is_congested();
   }
 
-  void finish_step(Step step, const FinishedWork& work,
-                   std::optional<std::vector<ReductionResult>> reductions) override {
-    reporter_.finish_step(step, work, std::move(reductions));
+  void finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions) override {
+    reporter_.finish_step(step, std::move(work), std::move(reductions));
     flush_scheduler_.finish_step(step, is_congested_ || writer_.is_flush_urgent(step));
   }
 

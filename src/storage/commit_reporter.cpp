@@ -80,13 +80,12 @@ void CommitReporter::count_record(const PatchRecord& record) {
   local.is_reported = false;
 }
 
-void CommitReporter::finish_step(Step step, const FinishedWork& work,
-                                 std::optional<std::vector<ReductionResult>> reductions) {
+void CommitReporter::finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions) {
   if (step <= context_.durable_step) return;
   LocalStep& last = local_steps_[step];
   last.report.work += {work.applied, work.token_balance};
-  validator_.add_local_summaries(step, work.summaries);
   if (work.token_balance != Token{} || work.applied.task_count > 0 || !work.summaries.empty()) last.is_reported = false;
+  validator_.add_local_summaries(step, std::move(work.summaries));
   if (reductions && !last.report.reduction_keys) {
     std::ranges::transform(*reductions, std::back_inserter(last.report.reduction_keys.emplace()),
                            &ReductionResult::key);

@@ -41,7 +41,7 @@ class CommitReporter {
 
   void count_record(const PatchRecord& record);
   /// See Storage::finish_step.
-  void finish_step(Step step, const FinishedWork& work, std::optional<std::vector<ReductionResult>> reductions);
+  void finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions);
   /// The records of `step` have left the RecordQuarantine.
   void repeat_report(Step step) { local_steps_[step].is_reported = false; }
   /// Reports the finished steps that have changed since their last report. See RecordWriter::count_synced_domains.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "nudge/core.h"
 #include "storage/messages.h"
 #include "transport/encoded_message.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 /// About 2 ms of the event loop. A step is not divided.
 constexpr std::size_t kIdsPerSlice = 16384;
+constexpr std::size_t kMaxIdsPerReport = 4 * kIdsPerSlice;
+constexpr Duration kLookupTimePerId = std::chrono::nanoseconds(120);
 /// Lets the event loop serve its links between two slices.
 constexpr Duration kLookupSliceGap = std::chrono::microseconds(50);
 /// In a new epoch, a lookup may arrive before the owners are known.
@@ -65,13 +68,23 @@ void StepValidator::on_commit() {
   std::erase_if(queued_commits_, [this](Step step) { return step <= context_.durable_step; });
 }
 
-void StepValidator::add_local_summaries(Step commit_step, const StepSummaries& summaries) {
-  merge_summaries(local_summaries_[commit_step], summaries);
+void StepValidator::add_local_summaries(Step commit_step, StepSummaries summaries) {
+  StepSummaries& total = local_summaries_[commit_step];
+  // Moves the steps that are new, which are usually all.
+  total.merge(summaries);
+  merge_summaries(total, summaries);
 }
 
 StepSummaries StepValidator::create_local_report(Step commit_step) {
+  StepSummaries& summaries = local_summaries_[commit_step];
+  std::size_t id_count = 0;
+  for (const auto& [step, summary] : summaries) id_count += summary.get_ids().get_entry_count();
   StepSummaries report;
-  for (auto& [step, summary] : local_summaries_[commit_step]) report[step] = summary.create_report_without_references();
+  for (auto& [step, summary] : summaries) {
+    // That may save the lookup. More ids are left to it, since it works in slices.
+    if (id_count <= kMaxIdsPerReport) summary.remove_matched_destinations();
+    report[step] = summary.create_report_without_references();
+  }
   return report;
 }
 
@@ -156,7 +169,9 @@ std::size_t StepValidator::check_step(Step commit_step, Step step, std::map<Node
   for (auto& [owner, ids] : parts) {
     if (owner != self && !validation.is_second_lookup) forwarded[owner].ids[step] = std::move(ids);
   }
-  return local_ids.get_entry_count() + received_ids.get_entry_count();
+  const std::size_t id_count = local_ids.get_entry_count() + received_ids.get_entry_count();
+  charge_simulated_time(kLookupTimePerId * id_count);
+  return id_count;
 }
 
 void StepValidator::receive_ids(NodeId sender, const ForwardedIds& message) {

@@ -23,7 +23,7 @@ class StepValidator {
   void on_commit();
 
   /// Of activations that finished on this node.
-  void add_local_summaries(Step commit_step, const StepSummaries& summaries);
+  void add_local_summaries(Step commit_step, StepSummaries summaries);
   [[nodiscard]] StepSummaries create_local_report(Step commit_step);
   /// The child's subtree has reported activations of the commit.
   void add_reporting_child(Step commit_step, NodeId child);

@@ -125,8 +125,7 @@ class Storage {
   /// This node has no unfinished activation up to the commit step `step`, so batches should be flushed now. It may
   /// steal more of the step, and then calls again. `work` is what it finished since its previous call. `reductions`
   /// are the step's persistent results: the step is not proposed before some node has passed them.
-  virtual void finish_step(Step step, const FinishedWork& work,
-                           std::optional<std::vector<ReductionResult>> reductions) = 0;
+  virtual void finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions) = 0;
   /// When this changes, the next record of every patch must carry all of its chunks. May be called by any thread.
   [[nodiscard]] virtual std::uint64_t get_chunk_generation() const = 0;
   /// True while too many bytes are unreplicated. Only the oldest uncommitted step is then computed.
