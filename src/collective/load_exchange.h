@@ -39,9 +39,11 @@ using MemberPlans = std::vector<MemberPlan>;
 class LoadExchange {
  public:
   [[nodiscard]] virtual PredictedLoad predict_load() = 0;
-  /// Keeps the loads of the groups that lie wholly in the subtree of `tree`, and removes them from `loads`.
-  virtual void take_loads(RankedLoads& loads, Step step, const TreePosition& tree) = 0;
-  /// Appends the plans of the groups whose loads this node has taken.
+  /// Keeps the loads of the groups that lie wholly in the subtree of `tree`. The others are for take_unsent_loads.
+  virtual void add_loads(const RankedLoads& loads, Step step, const TreePosition& tree) = 0;
+  /// For the parent. Passes a load once, however often it was added.
+  [[nodiscard]] virtual RankedLoads take_unsent_loads() = 0;
+  /// Appends the plans of the groups whose loads this node keeps.
   virtual void add_plans(MemberPlans& plans, Step step) = 0;
   /// Applies this node's plan, if `plans` has it. Called before the tasks that await the reduction become ready.
   virtual void apply_plan(const MemberPlans& plans) = 0;

@@ -24,6 +24,7 @@ class CompactFloat {
   [[nodiscard]] double get_value() const {
     return std::bit_cast<float>(std::min<std::uint32_t>(bits_, kMaxFiniteBits) << kShift);
   }
+  friend bool operator==(CompactFloat, CompactFloat) = default;
   NUDGE_FIELDS(bits_)
 
  private:
@@ -40,6 +41,7 @@ struct PredictedLoad {
   CompactFloat transfer_share;    ///< What lending them costs each end, per second of tasks.
   CompactFloat message_seconds;   ///< What a loan in every stage costs each end in messages.
   CompactFloat slowdown{1};       ///< Elapsed time per CPU time of tasks.
+  friend bool operator==(const PredictedLoad&, const PredictedLoad&) = default;
   NUDGE_FIELDS(task_seconds, lendable_seconds, transfer_share, message_seconds, slowdown)
 };
 

@@ -9,6 +9,7 @@
 #include "base/commit_record.h"
 #include "base/partial_reduction.h"
 #include "collective/load_exchange.h"
+#include "collective/reduction_routes.h"
 #include "collective/tree_aggregator.h"
 #include "platform/spill_map.h"
 #include "transport/messenger.h"
@@ -68,11 +69,13 @@ class Reducer {
   [[nodiscard]] bool load_result(ReductionKey key) { return step_results_.load_value(key); }
 
  private:
+  struct ReportsMessage;
   struct ResultsMessage;
   struct Report {
     PartialReduction partial;
-    RankedLoads loads;
-    NUDGE_FIELDS(partial, loads)
+    /// Counts the changes of the members' reports. So of two reports of a subtree, the complete one has the higher.
+    std::uint64_t version = 0;
+    NUDGE_FIELDS(partial, version)
   };
   struct OwnReport {
     Report report;
@@ -87,21 +90,33 @@ class Reducer {
   template <typename Function>
   void update_own_report(ReductionKey key, std::size_t added_element_count, Function add_to_report);
   /// Returns true if the reduction is one that carries loads.
-  static bool advance_load_position(LoadPosition& position, const PartialReduction& partial);
+  static bool advance_load_position(LoadPosition& position, Step step, Lifetime lifetime);
   [[nodiscard]] Report merge_reports(ReductionKey key, const std::map<NodeId, Report>& reports) const;
   void forward_complete_partials();
+  void receive_reports(ReportsMessage message);
+  /// To the pair above, or on the root's pair, to resolve_complete_reductions.
+  void send_reports(const std::vector<ReductionKey>& keys);
   void resolve_complete_reductions(const std::vector<ReductionKey>& keys);
-  /// Stores the new ones of `results`, and passes them to every tree neighbor except `source`.
+  /// For the root's pair, which decides for all members.
+  [[nodiscard]] bool do_mirrors_pay() const;
+  [[nodiscard]] bool is_mirrored(const Report& report) const;
+  /// Also keeps the links open that the choice needs.
+  void set_mirror_use(bool uses_mirrors);
+  /// Stores the new results of `message`, and passes them on.
   void spread_results(ResultsMessage message, NodeId source);
+  /// Down the tree. Adds this node's plans to `message`.
+  void forward_results(ResultsMessage& message, NodeId source);
   void store_result(const ResolvedReduction& result);
   /// Sends the next of `unsent_parts_` to the tree neighbors, whose replies then trigger the next call.
   void send_spilled_results();
   [[nodiscard]] std::vector<NodeId> list_neighbors() const;
 
+  const Platform& platform_;
   Messenger& messenger_;
   Callbacks callbacks_;
   LoadExchange* load_exchange_ = nullptr;
-  TreePosition tree_;
+  ReductionRoutes routes_;
+  bool uses_mirrors_ = false;  ///< As the last result from the root said.
   Step committed_step_;
   std::map<ReductionKey, OwnReport> own_reports_;
   std::size_t open_element_count_ = 0;  ///< Of all `own_reports_`.
@@ -112,7 +127,9 @@ class Reducer {
   std::deque<std::uint32_t> unsent_parts_;  ///< Of `step_results_`, in this epoch.
   std::size_t missing_reply_count_ = 0;
   LoadPosition reported_load_position_;
-  LoadPosition spread_load_position_;  ///< On the root.
+  LoadPosition spread_load_position_;
+  TimePoint result_time_;  ///< Of the last result from the root.
+  Duration mean_result_interval_{};
 };
 
 }  // namespace nudge

@@ -25,10 +25,10 @@ class TreeAggregator {
   struct Callbacks {
     /// On the root: the round has a new report. merge_reports gives the total so far.
     std::function<void(const Key&)> on_root_update;
-    /// Replaces on_root_update, with all rounds that have new reports. Optional.
-    std::function<void(const std::vector<Key>&)> on_root_updates;
-    /// Returns false to drop a child's report, which it may change. Optional.
-    std::function<bool(const Key&, NodeId child, Report&)> accept_report;
+    /// Optional. If set, the owner carries the reports itself: this replaces both forwarding and on_root_update.
+    std::function<void(const std::vector<Key>&)> on_due_rounds;
+    /// Returns false to drop a child's report. Optional.
+    std::function<bool(const Key&, NodeId child, const Report&)> accept_report;
     /// Returns false to hold the round back, also beyond the timeout, until forward_reports is called. Optional.
     std::function<bool(const Key&)> may_forward;
     /// Optional if `Report` has merge_result(Report).
@@ -43,6 +43,7 @@ class TreeAggregator {
                  Duration timeout = std::chrono::milliseconds(20))
       : messenger_(messenger), tree_(tree), callbacks_(std::move(callbacks)), clock_(clock), timeout_(timeout) {
     if (clock != nullptr) timer_.emplace(*clock, [this] { forward_reports(); });
+    if (callbacks_.on_due_rounds) return;
     messenger.subscribe<Message>([this](NodeId child, Message message) {
       for (auto& [key, report] : message.reports) {
         if (is_superseded(key, child, message.sequence)) continue;
@@ -62,6 +63,14 @@ class TreeAggregator {
   }
   /// Takes effect with the next forward_reports, so that several rounds can share a message.
   void set_own_report(const Key& key, Report report) { store_report(key, messenger_.get_self(), std::move(report)); }
+  /// The same for any source.
+  void store_report(const Key& key, NodeId source, Report report) {
+    if (timer_) silent_sources_.erase(source);
+    Round& round = rounds_[key];
+    round.reports.insert_or_assign(source, std::move(report));
+    changed_keys_.insert(key);
+    if (timer_) round.timeout_time = clock_->get_time() + timeout_;
+  }
 
   void forward_reports() {
     std::vector<Key> due_keys;
@@ -71,7 +80,7 @@ class TreeAggregator {
     }
     if (due_keys.empty()) return;
     for (const Key& key : due_keys) changed_keys_.erase(key);
-    if (!tree_.parent && callbacks_.on_root_updates) return callbacks_.on_root_updates(due_keys);
+    if (callbacks_.on_due_rounds) return callbacks_.on_due_rounds(due_keys);
     if (!tree_.parent) return static_cast<void>(std::ranges::for_each(due_keys, std::ref(callbacks_.on_root_update)));
     Message message{.sequence = ++sequence_};
     for (const Key& key : due_keys) message.reports.emplace_back(key, merge_reports(key));
@@ -132,14 +141,6 @@ class TreeAggregator {
     if (round == rounds_.end()) return false;
     const auto found = round->second.sequences.find(child);
     return found != round->second.sequences.end() && found->second > sequence;
-  }
-
-  void store_report(const Key& key, NodeId source, Report report) {
-    if (timer_) silent_sources_.erase(source);
-    Round& round = rounds_[key];
-    round.reports.insert_or_assign(source, std::move(report));
-    changed_keys_.insert(key);
-    if (timer_) round.timeout_time = clock_->get_time() + timeout_;
   }
 
   [[nodiscard]] std::optional<NodeId> find_awaited_source(const Round& round) const {

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "base/check.h"
-#include "collective/tree.h"
+#include "collective/reduction_routes.h"
 
 namespace nudge {
 namespace {
@@ -104,7 +104,9 @@ View View::create_successor(Epoch epoch, Step base_step, std::vector<Member> mem
   View view = assign_slots(epoch, base_step, std::move(members));
   if (std::ranges::none_of(view.get_members(), &Member::is_degraded)) return view;
   Roster roster = view.get_roster();
-  const auto is_leaf = [&](Rank rank) { return find_tree_position(view, view.get_id(rank)).children.empty(); };
+  const auto is_leaf = [&](Rank rank) {
+    return find_tree_position(view, view.get_id(rank), kReductionRadix).children.empty();
+  };
   for (Rank rank = 0; rank < view.get_size(); ++rank) {
     if (!roster.members[rank].is_degraded() || is_leaf(rank)) continue;
     Rank leaf = rank + 1;

@@ -14,13 +14,13 @@ LoadPlanner::LoadPlanner(const Platform& platform, Messenger& messenger, const L
 
 void LoadPlanner::on_view(const ViewPointer& view) {
   groups_.clear();
+  relayed_loads_.clear();
   graph_.emplace(view);
   rank_ = view->find_rank(self_).value();
   poll_.on_view(*view);
 }
 
 LoadPlanner::Group* LoadPlanner::find_group(Rank rank, const TreePosition& tree) {
-  if (rank < tree.rank || rank >= tree.subtree_end) return nullptr;
   const auto found =
       std::ranges::find_if(groups_, [&](const Group& group) { return group.planner.get_group().contains(rank); });
   if (found != groups_.end()) return &*found;
@@ -29,18 +29,28 @@ LoadPlanner::Group* LoadPlanner::find_group(Rank rank, const TreePosition& tree)
   return &groups_.emplace_back(Group{GroupPlanner(*graph_, range), std::vector<MemberLoad>(range.get_size())});
 }
 
-void LoadPlanner::take_loads(RankedLoads& loads, Step step, const TreePosition& tree) {
-  if (!is_enabled_) return loads.clear();
-  std::erase_if(loads, [&](const auto& entry) {
-    Group* group = find_group(entry.first, tree);
-    if (group == nullptr) return false;
-    MemberLoad& member = group->members[entry.first - group->planner.get_group().begin];
-    if (step < member.step) return true;
+void LoadPlanner::add_loads(const RankedLoads& loads, Step step, const TreePosition& tree) {
+  if (!is_enabled_) return;
+  for (const auto& [rank, load] : loads) {
+    if (rank < tree.rank || rank >= tree.subtree_end) continue;
+    Group* group = find_group(rank, tree);
+    MemberLoad& member =
+        group != nullptr ? group->members[rank - group->planner.get_group().begin] : relayed_loads_[rank];
+    // Mirrors deliver each load twice.
+    if (step < member.step || (step == member.step && load == member.load)) continue;
+    const bool was_new = std::exchange(member, {load, step, true}).is_new;
+    if (group == nullptr) continue;
     group->plans.reset();
-    if (!member.is_new && ++group->new_count == group->members.size()) plan_timer_.start(Duration::zero());
-    member = {entry.second, step, true};
-    return true;
-  });
+    if (!was_new && ++group->new_count == group->members.size()) plan_timer_.start(Duration::zero());
+  }
+}
+
+RankedLoads LoadPlanner::take_unsent_loads() {
+  RankedLoads loads;
+  for (auto& [rank, member] : relayed_loads_) {
+    if (std::exchange(member.is_new, false)) loads.emplace_back(rank, member.load);
+  }
+  return loads;
 }
 
 void LoadPlanner::plan_complete_groups() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,7 +33,8 @@ class LoadPlanner final : public LoadExchange {
   [[nodiscard]] PredictedLoad predict_load() override {
     return is_enabled_ ? callbacks_.predict_load() : PredictedLoad{};
   }
-  void take_loads(RankedLoads& loads, Step step, const TreePosition& tree) override;
+  void add_loads(const RankedLoads& loads, Step step, const TreePosition& tree) override;
+  [[nodiscard]] RankedLoads take_unsent_loads() override;
   void add_plans(MemberPlans& plans, Step step) override;
   void apply_plan(const MemberPlans& plans) override;
 
@@ -40,7 +42,7 @@ class LoadPlanner final : public LoadExchange {
   struct MemberLoad {
     PredictedLoad load;
     Step step;
-    bool is_new = false;  ///< Since the last add_plans.
+    bool is_new = false;  ///< Since the last add_plans, or take_unsent_loads.
   };
   struct Group {
     GroupPlanner planner;
@@ -60,7 +62,8 @@ class LoadPlanner final : public LoadExchange {
   NodeId self_;
   Rank rank_ = 0;
   std::optional<PartnerGraph> graph_;
-  std::vector<Group> groups_;  ///< At most the own one and the last one.
+  std::vector<Group> groups_;                 ///< At most the own one and the last one.
+  std::map<Rank, MemberLoad> relayed_loads_;  ///< Of a group that extends beyond the subtree.
   LoadPoll poll_;
   Timer plan_timer_;
 };

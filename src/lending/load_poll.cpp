@@ -7,12 +7,6 @@ namespace {
 constexpr double kMaxPollShare = 0.01;
 constexpr double kPollMessagesPerChild = 3;
 
-RankedLoads concatenate_loads(Step /*step*/, const std::map<NodeId, RankedLoads>& reports) {
-  RankedLoads total;
-  for (const auto& [source, loads] : reports) total.insert(total.end(), loads.begin(), loads.end());
-  return total;
-}
-
 }  // namespace
 
 struct LoadPoll::PollMessage {
@@ -36,11 +30,11 @@ LoadPoll::LoadPoll(Clock& clock, Messenger& messenger, const LoanCosts& costs, L
       loads_(messenger, tree_,
              {.on_root_update = std::bind_front(&LoadPoll::finish_poll, this),
               .accept_report =
-                  [this](Step step, NodeId, RankedLoads& loads) {
-                    exchange_.take_loads(loads, step, tree_);
+                  [this](Step step, NodeId, const RankedLoads& loads) {
+                    exchange_.add_loads(loads, step, tree_);
                     return true;
                   },
-              .merge_reports = concatenate_loads}) {
+              .merge_reports = [this](Step, const auto&) { return exchange_.take_unsent_loads(); }}) {
   messenger.subscribe<PollMessage>([this](NodeId, const PollMessage& poll) { answer_poll(poll); });
   messenger.subscribe<PlansMessage>([this](NodeId, PlansMessage message) { spread_plans(std::move(message)); });
 }
@@ -65,9 +59,8 @@ void LoadPoll::on_step(Step step) {
 
 void LoadPoll::answer_poll(const PollMessage& poll) {
   messenger_.send_to_all(tree_.children, poll);
-  RankedLoads loads{{tree_.rank, exchange_.predict_load()}};
-  exchange_.take_loads(loads, poll.step, tree_);
-  loads_.set_own_report(poll.step, std::move(loads));
+  exchange_.add_loads({{tree_.rank, exchange_.predict_load()}}, poll.step, tree_);
+  loads_.set_own_report(poll.step, {});
   loads_.forward_reports();
 }
 

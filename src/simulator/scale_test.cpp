@@ -69,6 +69,41 @@ TEST(StealStormTest, VictimsAreNotFlooded) {
   EXPECT_LT(simulate_value(256, path), 1.5 * simulate_value(64, path));
 }
 
+constexpr const char* kSolverWorkload =
+    "mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
+    "steps = {interior_tasks = 0, dt_reduction = \"every_step\", solver_iterations = [6, 6]}\n"
+    "cost = {min_ms = 10.0, max_ms = 14.0}";
+
+TEST(MirrorTest, AreUsedOnlyOnASlowNetwork) {
+  constexpr double kRoundCount = 7;
+  SimulationOptions options = make_options(40, 4);
+  const auto count_packets_per_round = [&]() -> double {
+    const Json report = simulate_report(stencil::parse_workload(kSolverWorkload), options);
+    return report.at(Json::json_pointer("/traffic/reduction/sent_packets_per_step/mean")).get<double>() / kRoundCount;
+  };
+  EXPECT_LT(count_packets_per_round(), 2.5);
+  options.cluster.simulator.profile = get_hardware_profile("slow");
+  EXPECT_GT(count_packets_per_round(), 3.5);
+}
+
+TEST(MirrorTest, ResultsSurviveTheLossOfHeadsAndMirrors) {
+  constexpr std::size_t kNodeCount = 40;
+  const auto application = stencil::create_application(stencil::parse_workload(kSolverWorkload), kNodeCount);
+  SimulationOptions options = make_options(kNodeCount, 5);
+  options.cluster.simulator.profile = get_hardware_profile("slow");
+  const ExpectedRun expected = compute_expected_run(*application, Step{5}, 1);
+  for (const MachineIndex victim : {0, 1, 16, 17}) {
+    SimulationRun run(*application, options);
+    run.add_checkers(expected);
+    run.start();
+    SimulatedCluster& cluster = run.get_cluster();
+    cluster.get_simulator().run_until([&] { return cluster.get_acknowledged_step() >= Step{2}; }, 1min);
+    cluster.get_simulator().run_for(100ms + 7ms * victim);
+    cluster.get_simulator().get_machine(victim).kill();
+    EXPECT_NO_THROW(run.run_until_finished()) << "machine " << victim;
+  }
+}
+
 stencil::Workload create_backlog_workload(int interior_task_count) {
   stencil::Workload workload = load_public_workload("interior_backlog.toml", 24);
   workload.steps.interior_tasks = interior_task_count;
