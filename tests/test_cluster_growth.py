@@ -11,6 +11,12 @@ mesh = {patches_per_node = 40, patch_cells = 2, fields = 1, halo_width = 1, regr
 cost = {min_ms = 0.5, max_ms = 1.0}
 flares = [{area_fraction = 0.2, radius = 3.0, refine_levels = 1, lifetime_steps = 2, ramp_steps = 0}]
 """
+# Loads and plans travel with the reduction of each step. The run lasts long enough for health samples.
+REDUCING_WORKLOAD = """
+mesh = {patches_per_node = 1, patch_cells = 2, fields = 1, halo_width = 1}
+steps = {interior_tasks = 0, dt_reduction = "every_step"}
+cost = {min_ms = 250.0, max_ms = 250.0, limit_ms = 250.0, jitter = 0.0}
+"""
 
 
 def measure_peak_storage_bytes(directory: Path, node_count: int) -> float:
@@ -23,3 +29,23 @@ def measure_peak_storage_bytes(directory: Path, node_count: int) -> float:
 
 def test_storage_traffic_of_busiest_node_does_not_grow_with_node_count(tmp_path: Path) -> None:
     assert measure_peak_storage_bytes(tmp_path, 128) < 2 * measure_peak_storage_bytes(tmp_path, 16)
+
+
+def measure_busiest_node(directory: Path, node_count: int) -> dict[str, float]:
+    """Returns the figures of the steps after the first commit, which excludes the start of the cluster."""
+    workload, report_path = directory / "workload.toml", directory / "report.json"
+    workload.write_text(REDUCING_WORKLOAD)
+    run_nudge("simulate", workload, "--nodes", node_count, "--steps", 5, "--threads", 1, "--report", report_path)
+    report = json.loads(report_path.read_text())
+    first, last = report["commits"][0], report["commits"][-1]
+    return {"longest_callback_us": last["longest_callback_us"]["max"],
+            **{key: last[key]["max"] - first[key]["max"] for key in ["sent_bytes", "runtime_cpu_us"]},
+            **{protocol: report["traffic"][protocol]["sent_bytes_per_step"]["max"]
+               for protocol in ["reduction", "health"]}}
+
+
+def test_busiest_node_grows_far_slower_than_node_count(tmp_path: Path) -> None:
+    """Both clusters have several groups for loans, and filter their health samples."""
+    small, large = (measure_busiest_node(tmp_path, node_count) for node_count in [520, 2080])
+    growth = {key: large[key] / small[key] for key in small}
+    assert {key: factor for key, factor in growth.items() if factor > 2} == {}

@@ -178,6 +178,7 @@ bool Balancer::accept_survey(std::uint64_t round, NodeId child, const Survey& su
 void Balancer::evaluate_survey() {
   Survey survey = surveys_.merge_reports(round_);
   if (survey.token_sum != kTotalToken) return skip_timer_.start(kMissingTokenTimeout);
+  charge_simulated_time(estimate_planning_time(survey.nodes.size(), survey.tiles.size()));
   const Step step = context_.sampler.get_step();
   Plan plan = planner_->create_plan(step, std::move(survey), context_.table);
   const Step survey_step = plan.step_count == 0 ? step : context_.table.last_step + plan.step_count;

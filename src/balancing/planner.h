@@ -43,6 +43,11 @@ struct PlannerContext {
   Step final_step;
 };
 
+/// The root's CPU time for decoding, merging and answering a survey. See journal/growing-callbacks.md.
+[[nodiscard]] constexpr Duration estimate_planning_time(std::size_t node_count, std::size_t tile_count) {
+  return std::chrono::nanoseconds(2000 * node_count + 1000 * tile_count);
+}
+
 [[nodiscard]] std::vector<std::string> list_policy_names();
 /// Throws Error, with the valid names, if `name` is unknown.
 void validate_policy_name(const std::string& name);

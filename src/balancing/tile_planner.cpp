@@ -26,6 +26,8 @@ constexpr double kNoiseFloorShare = 0.8;
 constexpr double kMaxExcessFactor = 2;
 /// For sampling a patch, which ends its visit.
 constexpr double kSurveySecondsPerPatch = 5e-6;
+/// In a survey that lists them.
+constexpr std::size_t kTypicalTilesPerNode = 16;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
 constexpr double kMaxLatticeTileShare = 1.0 / 4;
 constexpr double kMaxCompactTileShare = 1.0 / 128;
@@ -60,7 +62,7 @@ class TilePlanner final : public Planner {
     std::optional<TileMap> candidate_map = std::exchange(candidate_map_, std::nullopt);
     if (candidate_map && fits_memory_budgets(survey)) plan.map = adopt_layout(std::move(*candidate_map));
     if (!plan.map &&
-        (is_move_required_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(), retry_lost_seconds_))) {
+        (is_move_required_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(true), retry_lost_seconds_))) {
       if (!std::exchange(has_requested_tiles_, true)) {
         // A new cut needs all tiles of a compact map.
         return {.request = {cost_, overhead_factor_, get_max_tile_seconds(map),
@@ -270,12 +272,13 @@ class TilePlanner final : public Planner {
     return std::ranges::max(nodes_, {}, &MoveProblem::Node::lost_seconds).lost_seconds;
   }
 
-  /// On the root, which exchanges two messages with each child.
-  [[nodiscard]] double estimate_survey_seconds() const {
+  /// On the root, which exchanges two messages with each child, and evaluates the load of each member.
+  [[nodiscard]] double estimate_survey_seconds(bool lists_tiles = false) const {
     const View& view = *context_.view;
     const auto child_count = static_cast<double>(find_tree_position(view, view.get_id(0)).children.size());
     return cost_.estimate_seconds({.message_count = 2 * child_count}) + kSurveySecondsPerPatch * patches_per_node_ +
-           to_seconds(context_.platform.network.get_link_estimate().round_trip);
+           to_seconds(context_.platform.network.get_link_estimate().round_trip +
+                      estimate_planning_time(nodes_.size(), lists_tiles ? kTypicalTilesPerNode * nodes_.size() : 0));
   }
 
   [[nodiscard]] double get_max_tile_seconds(const TileMap& map) const {

@@ -1,5 +1,6 @@
 // `simulate`: runs the production node code on simulated machines, in virtual time.
 #include <algorithm>
+#include <fstream>
 #include <optional>
 #include <ranges>
 #include <thread>
@@ -8,9 +9,11 @@
 #include "cli/commands.h"
 #include "cli/simulation_outputs.h"
 #include "invocation/output.h"
+#include "platform/linux_process.h"
 #include "platform/process_tuning.h"
 #include "simulator/commit_series.h"
 #include "simulator/discarding_disk.h"
+#include "simulator/kernel_costs.h"
 #include "simulator/lower_bound.h"
 #include "simulator/simulation_run.h"
 #include "supervisor/crash_report.h"
@@ -33,6 +36,8 @@ struct SimulateOptions {
   RunOptions run;
   SimulationOutputOptions outputs;
   std::string network = "fast";
+  std::filesystem::path kernel_costs_path;
+  std::filesystem::path fitted_costs_path;
   std::uint64_t seed = 0;
   std::size_t thread_count = 0;
   bool has_faults = false;
@@ -86,6 +91,11 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   command.get_option("--nodes")->required();
   command.get_option("--archive")->description("Simulate an archive; nothing is written to this directory");
   command.add_option("--network", options.network, "fast (one host), medium, or slow (1-core virtual machines)");
+  CLI::Option* costs = command.add_option("--kernel-costs", options.kernel_costs_path,
+                                          "Task times: the --report of a real run, or a table from --fit-costs");
+  command
+      .add_option("--fit-costs", options.fitted_costs_path, "Simulating that real run, write a table with its overhead")
+      ->needs(costs);
   command.add_flag("--pin")->description("Accepted as by `run`; simulated nodes always have their own cores");
   command.add_option("--seed", options.seed, "The same seed replays a run exactly");
   command.add_option("--threads", options.thread_count, "Simulator threads; does not affect the result")
@@ -198,11 +208,12 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
   return simulation;
 }
 
-void run_simulation(const SimulateOptions& options, const Workload& workload, const SimulationOptions& simulation,
-                    StepPrinter& printer) {
+/// Returns the report.
+Json run_simulation(const SimulateOptions& options, const Workload& workload, const Application& application,
+                    const SimulationOptions& simulation, StepPrinter& printer) {
   ExpectedRun expected;
   CommitSeries series;
-  SimulationRun run(*workload.application, simulation);
+  SimulationRun run(application, simulation);
   if (options.has_faults || options.checks_promises) {
     expected = compute_expected_run(*workload.application, workload.final_step, options.run.workload.commit_interval);
     run.add_checkers(expected);
@@ -222,7 +233,6 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   print_to_stderr("simulated: {} steps in {:.3f} s of virtual time, {:.2f}% lost (lower bound {:.2f}%)\n",
                   totals.step_count, to_seconds(totals.wall_time), 100 * compute_lost_fraction(totals), 100 * bound);
   outputs.write_files(totals);
-  if (options.run.workload.report_path.empty()) return;
   Json report = build_report(totals);
   report["peak_rss_bytes_max"] = nullptr;  // The nodes share one heap.
   report["is_simulated"] = true;
@@ -231,7 +241,31 @@ void run_simulation(const SimulateOptions& options, const Workload& workload, co
   report["simulated_events"] = run.get_cluster().get_simulator().get_event_count();
   report["traffic"] = build_traffic_report(run.get_cluster().list_traffic(), totals.step_count, totals.wall_time);
   report["commits"] = series.build_report();
-  write_text_file(options.run.workload.report_path, report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+  return report;
+}
+
+void write_json_file(const std::filesystem::path& path, const Json& json) {
+  if (!path.empty()) write_text_file(path, json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+/// Returns the file's content, and its costs.
+std::pair<Json, KernelCosts> read_kernel_costs(const std::filesystem::path& path) {
+  if (path.empty()) return {};
+  try {
+    std::ifstream file(path);
+    if (!file) throw_error("{}", std::generic_category().message(errno));
+    const Json table = Json::parse(file);
+    return {table, parse_kernel_costs(table)};
+  } catch (const std::exception& error) {
+    throw_error("cannot use --kernel-costs {}: {}", path.string(), error.what());
+  }
+}
+
+void warn_of_missing_kernels(const Json& report, const KernelCosts& costs) {
+  for (const auto& [name, kernel] : report.at("kernels").items()) {
+    if (!costs.task_times.contains(name))
+      print_to_stderr("{}--kernel-costs lacks the kernel '{}', so its time is not measured\n", kWarningPrefix, name);
+  }
 }
 
 void check_options(const SimulateOptions& options, Step final_step) {
@@ -252,15 +286,29 @@ ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFacto
   check_options(options, workload.final_step);
   SimulationOptions simulation = build_simulation_options(options, workload);
   check_output_path(options.run.workload.report_path);
+  check_output_path(options.fitted_costs_path);
+  auto [cost_table, costs] = read_kernel_costs(options.kernel_costs_path);
+  if (options.fitted_costs_path.empty()) simulation.cluster.simulator.profile.task_overhead = costs.task_overhead;
+  const auto charged_application = cost_table.is_null() ? nullptr : add_kernel_costs(*workload.application, costs);
+  const Application& application = charged_application ? *charged_application : *workload.application;
   tune_node_process();
   const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.run.workload);
   StepPrinter printer;
+  Json report;
   try {
-    run_simulation(options, workload, simulation, printer);
+    report = run_simulation(options, workload, application, simulation, printer);
   } catch (const DiscardedDataError& error) {
     print_to_stderr("{}, so the simulation starts again and keeps them in memory\n", error.what());
     simulation.cluster.discards_chunk_data = false;
-    run_simulation(options, workload, simulation, printer);
+    report = run_simulation(options, workload, application, simulation, printer);
+  }
+  write_json_file(options.run.workload.report_path, report);
+  if (charged_application) warn_of_missing_kernels(report, costs);
+  try {
+    if (!options.fitted_costs_path.empty())
+      write_json_file(options.fitted_costs_path, fit_kernel_costs(cost_table, report));
+  } catch (const Error& error) {
+    throw_error("--fit-costs needs the --report of this run as --kernel-costs: {}", error.what());
   }
   return ExitCode::kFinished;
 }

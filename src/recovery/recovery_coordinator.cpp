@@ -3,6 +3,7 @@
 #include <iterator>
 #include <ranges>
 
+#include "balancing/planner.h"
 #include "base/check.h"
 #include "recovery/budget_placement.h"
 #include "recovery/degraded_handover.h"
@@ -186,6 +187,7 @@ void RecoveryCoordinator::complete_reports() {
 }
 
 void RecoveryCoordinator::assign_tiles(RecoveryReport report) {
+  charge_simulated_time(estimate_planning_time(view_->get_size(), report.entries.size()));
   const PlannerContext planner_context{context_.platform, context_.application, view_};
   const TileTable former_table = report.table;
   const auto overdue_bytes = report.overdue_bytes;

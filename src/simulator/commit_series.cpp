@@ -5,6 +5,8 @@
 
 namespace nudge {
 
+using namespace std::chrono_literals;
+
 void CommitSeries::Statistics::add_value(std::uint64_t value) {
   ++count;
   sum += value;
@@ -22,6 +24,11 @@ void CommitSeries::on_commit(Machine& machine, const CommitRecord& commit) {
   sample.work = commit.work;
   sample.peer_count.add_value(machine.get_platform().network.get_peer_count());
   sample.peak_heap_bytes.add_value(machine.get_platform().process.get_peak_rss_bytes());
+  std::uint64_t sent_bytes = 0;
+  for (const ProtocolTraffic& traffic : machine.get_traffic()) sent_bytes += traffic.sent_bytes;
+  sample.sent_bytes.add_value(sent_bytes);
+  sample.runtime_cpu_us.add_value(machine.get_runtime_cpu_time() / 1us);
+  sample.longest_callback_us.add_value(machine.get_longest_callback_time() / 1us);
 }
 
 nlohmann::ordered_json CommitSeries::build_report() const {
@@ -33,7 +40,10 @@ nlohmann::ordered_json CommitSeries::build_report() const {
                       {"halo_bytes", sample.work.halo_bytes},
                       {"remote_halo_bytes", sample.work.remote_halo_bytes},
                       {"peer_count", sample.peer_count.build_report()},
-                      {"peak_heap_bytes", sample.peak_heap_bytes.build_report()}});
+                      {"peak_heap_bytes", sample.peak_heap_bytes.build_report()},
+                      {"sent_bytes", sample.sent_bytes.build_report()},
+                      {"runtime_cpu_us", sample.runtime_cpu_us.build_report()},
+                      {"longest_callback_us", sample.longest_callback_us.build_report()}});
   }
   return report;
 }

@@ -31,6 +31,10 @@ class CommitSeries final : public ClusterObserver {
     AppliedWork work;
     Statistics peer_count;
     Statistics peak_heap_bytes;
+    // Each node's, up to this commit.
+    Statistics sent_bytes;
+    Statistics runtime_cpu_us;
+    Statistics longest_callback_us;
   };
 
   std::map<Step, Sample> samples_;

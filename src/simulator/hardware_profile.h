@@ -66,6 +66,7 @@ struct HardwareProfile {
   Duration callback_cpu_time = Duration(500);
   Duration job_cpu_time = std::chrono::microseconds(2);         ///< The runtime's overhead per job.
   Duration default_task_time = std::chrono::microseconds(100);  ///< Of a measured job that charges no time.
+  Duration task_overhead{};                                     ///< See KernelCosts.
   /// A worker runs consecutive unmeasured jobs in one event for up to this long. Zero gives more interleavings.
   Duration job_batch_time = std::chrono::microseconds(12);
 

@@ -159,6 +159,10 @@ const MachineTraffic& Machine::get_traffic() const {
   return current_->network.get_traffic();
 }
 
+Duration Machine::get_runtime_cpu_time() const { return current_->cpu.get_runtime_cpu_time(); }
+
+Duration Machine::get_longest_callback_time() const { return current_->cpu.get_longest_callback_time(); }
+
 void Machine::reset_traffic() {
   if (is_running()) current_->network.reset_traffic();
 }

@@ -70,6 +70,9 @@ class Machine {
   [[nodiscard]] const Platform& get_platform() const;
   [[nodiscard]] const MachineTraffic& get_traffic() const;
   void reset_traffic();
+  /// See SimulatedCpu.
+  [[nodiscard]] Duration get_runtime_cpu_time() const;
+  [[nodiscard]] Duration get_longest_callback_time() const;
   /// Set if the last process ended itself.
   [[nodiscard]] const std::optional<ExitStatus>& get_exit_status() const { return exit_status_; }
   [[nodiscard]] std::size_t get_incarnation_count() const { return incarnations_.size(); }

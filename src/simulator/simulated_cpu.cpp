@@ -121,6 +121,7 @@ void SimulatedCpu::run_turn() {
     const SimulatedTimeScope scope;
     callback();
     if (is_halted_) break;
+    longest_callback_time_ = std::max(longest_callback_time_, scope.get_charged_time());
     charge_loop_time(profile_.callback_cpu_time + scope.get_charged_time());
   }
   turn_callbacks_.clear();
@@ -192,6 +193,7 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
   Job* job = source_ == nullptr ? nullptr : source_->try_next_job(worker_index, cpu_time.value_or(Duration{}));
   if (job == nullptr && cpu_time && !is_halted_) source_->complete_job(worker_index, *cpu_time);
   if (job == nullptr && source_ != nullptr && !is_halted_) job = source_->acquire_job(worker_index);
+  longest_callback_time_ = std::max(longest_callback_time_, overhead.get_charged_time());
   Duration duration = scale_duration(overhead.get_charged_time(), get_slowdown());
   bool is_batched = false;
   if (job != nullptr && !is_halted_) {
@@ -209,7 +211,10 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
                          profile_.task_slowdown * task_slowdown_ * get_slowdown());
       const Duration measured_time = is_measured ? body_time : Duration::zero();
       *worker.job_cpu_time += measured_time;
-      duration += body_time + scale_duration(profile_.job_cpu_time, get_slowdown());
+      task_cpu_time_ += measured_time;
+      duration +=
+          body_time +
+          scale_duration(profile_.job_cpu_time + (is_measured ? profile_.task_overhead : Duration()), get_slowdown());
       has_part = job->advance(measured_time);
     }
   }

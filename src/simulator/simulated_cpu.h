@@ -43,6 +43,10 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   /// Occupies the event loop for `cpu_time` at speed 1. Returns the virtual time at which it is free again.
   Duration charge_loop_time(Duration cpu_time);
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
+  /// The part of get_cpu_time that is not in compute tasks.
+  [[nodiscard]] Duration get_runtime_cpu_time() const { return cpu_time_ - task_cpu_time_; }
+  /// The most time that one callback, or one worker's call to the job source, has charged.
+  [[nodiscard]] Duration get_longest_callback_time() const { return longest_callback_time_; }
   /// Of the callbacks and jobs.
   [[nodiscard]] HeapAccount& get_heap_account() const { return heap_account_; }
 
@@ -93,6 +97,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   Duration next_stall_time_ = timeline_.get_time() + draw_stall_interval();
   mutable TimePoint last_reading_;
   Duration cpu_time_{};
+  Duration task_cpu_time_{};
+  Duration longest_callback_time_{};
   Duration awake_time_offset_{};  ///< The times at which workers fell asleep, less those at which they woke.
   Duration lost_time_{};
   Duration loop_busy_until_{};
