@@ -390,7 +390,9 @@ void Auditor::finish_round(const Scope& scope, const DiskInventory& survey, Find
       describe_history_progress(history, detect_lost_commits(unreadable_ranges, is_import_pending));
   const bool is_counted = is_scanned && history.unchecked_file_count == 0 && history.absent_ranges.empty();
   if (is_counted) {
-    std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });
+    // Otherwise the former counts stay, which do not cover these steps.
+    if (!is_round_requested_)
+      std::erase_if(unaudited_steps_, [&](const auto& entry) { return entry.second <= scope.last_step; });
     update_redundancy(survey, findings);
   }
   const bool is_repaired =
