@@ -36,3 +36,18 @@ cancel the recomputation, for ever. `Recomputation::unreadable_steps` remembers 
 
 The checkpoint was a base64 string among the variables, with a second parser for its first 16 bytes. It is now a field of the typed
 `RecoveryPoint`, and `control.log` has version 4. An older log loses only its checkpoint variable, which a resume discarded anyway.
+
+## Measurements
+
+Simulated: 256 nodes lose power for good after step 12 of about 0.5 s each, with `--keep-last 2` and no archive. The time is from the loss to the next commit, in
+steps of 0.5 s. d32fc89 has no recomputation, so the two long rows would pause for ever there.
+
+| lost | runs | next commit |
+|---|---|---|
+| a rack of 64, with racks known | 3 | 5.5, 8.0 and 8.0 s, without a recomputation |
+| a random 26 | 4 | 3.0 to 3.5 s, no record was lost |
+| a random 26 | 1 | 76 s: 60 s of pause, the restart, and 11 steps from the initial state |
+| a random 64 | 1 | 81.5 s. Three nodes had missed the `Rewind`, and rejoined within 8 s more. |
+
+`fault_campaign --lost-records` passed 600 seeds at its first run. In a sample of 20 seeds, 10 recomputed, and 2 of those also returned to the copies. In
+the others, no replica set could be lost without a majority of the voters, or the run had finished first.

@@ -1,8 +1,16 @@
 # Plan: lose seconds to any failure, and need no operator
 
-Only the selection of suspect calls in part A is built. Their figures are from simulations and calculations of d32fc89, or are goals. Each numbered step builds,
-passes the tests and can be merged alone. The order within a part matters; between parts, only C2 needs B1. Raise `kWireVersion` once per
-release in which a message changes. Time every step against its parent with one failure, two failures 0 to 5 s apart, and none.
+This is the design as it was before any of it was built, with figures from simulations and calculations of d32fc89. The entries below have what was
+built instead, and why.
+
+| part | state |
+|---|---|
+| A1 | Built: `suspect-calls.md`. |
+| A2, A3 | Not built. The detector still does not run in the simulator. |
+| B1, B2 | Built: `spread-replay.md`. B3 and B4 were measured there, and are not needed. |
+| C1 to C5, C7 | Built: `recomputation.md`. C6 is not built. |
+| D | Built: `racks.md`, without the options of `simulate`. |
+| E1 to E3, E5 | Built: `unattended-nodes.md`. E4 is not built. |
 
 | goal, under full load | d32fc89 | goal | part |
 |---|---|---|---|

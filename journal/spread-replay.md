@@ -32,3 +32,17 @@ for the last 15 steps, which the measurement counts as 2%. Orders, reads and tra
 - **`--policy none` keeps the holders.** It promises to move no patch, and two tests that count moves and bytes under it failed.
 - **The holder still reads.** Letting each heir fetch its records would move the decoding off the 2 holders, but not the bytes. It can save at
   most the 1% above, so it is not built. The survivors' resends did not limit the replay either.
+
+## Several failures
+
+Simulated with the light kernel, against d32fc89. The added time excludes the detection, about 1.6 s for each epoch.
+
+| case | d32fc89 | now |
+|---|---|---|
+| 32 nodes, 2 lost at once after 45 steps of 50 (1.29 s) | 1.25 s, or 97% | 0.25 s, or 19% |
+| 17 nodes, 2 lost 2.2 s apart before the first commit | 3.7 s | 1.1 s |
+
+With 2 lost nodes, 4 of the 30 heirs get 3 patches, which alone is 9%.
+
+The second row probably explains the replay of 156 s in `id-lookup.md`, in which one node was busy and 14 were idle. That run had not committed yet, so no
+record named a holder, and all tiles of a lost node went to a single member. That run itself was not repeated.

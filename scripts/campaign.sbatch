@@ -25,6 +25,13 @@ shift 2
 node_arguments=("$@")
 data_directory=${NUDGE_SCRATCH:-${TMPDIR:-/tmp}}/nudge-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 
+# Data directories in RAM survive no loss of all power, and keep their memory until they are deleted.
+is_diskless=0
+if [[ $(stat --file-system --format=%T "${data_directory%/*}" 2>/dev/null) =~ ^(tmpfs|ramfs)$ ]]; then
+  is_diskless=1
+  [[ " $* " == *" --archive-interval"[\ =]* ]] || node_arguments+=(--archive-interval 10m)
+fi
+
 # Of restarts without a new commit, and of interrupted attempts to archive.
 max_retry_count=3
 # The wait before a restart for a host that does not answer, and that Slurm has not marked as down. Several such hosts
@@ -537,6 +544,14 @@ if ((${SLURM_RESTART_COUNT:-0} > 0)); then archive_former_job || true; fi
 run_nodes_until_end
 kill_steps stop-signal
 expired_pause_files=$(find "$job_directory" -name heartbeat-expired) || true
+if ((is_diskless)) && step_hosts=$(list_remaining_step_hosts); then
+  disk_reports=$(query_disks "$step_hosts")
+  # A host that has not answered may be ahead of the archive.
+  if [[ -z $(subtract_hosts "$step_hosts" "$(cut --delimiter=' ' --fields=1 <<<"$disk_reports")") ]] &&
+    ! has_unarchived_commits; then
+    run_on_hosts cleanup "$step_hosts" --time=2 rm -rf "$data_directory" || true
+  fi
+fi
 # The epilog of a cancelled task may still create files.
 rm -rf "$job_directory" || true
 

@@ -224,7 +224,7 @@ def fail_host(slurm: SlurmCluster, host_index: int) -> None:
     pids = slurm.list_host_pids(host_index)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
                 signal_node(pid, signal_number)
         if signal_number == signal.SIGSTOP:
             slurm.network.hosts[host_index].run_ip_commands("link set eth0 down")
@@ -665,3 +665,12 @@ def test_host_with_over_32_cpus_gets_several_nodes(slurm: SlurmCluster, tmp_path
                                "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2)
     wait_until(lambda: list(tmp_path.glob("scratch/*/*/*.segment")), "a record is stored")
     assert [node["worker_count"] for node in query_third_node(slurm, tmp_path, job_id)["nodes"]] == [2] * 4
+
+
+def test_directories_in_ram_are_archived_by_the_clock_and_deleted(slurm: SlurmCluster, tmp_path: Path) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
+        (tmp_path / "scratch").symlink_to(scratch)
+        job_id = submit_campaign(slurm, tmp_path, NUDGE, ["--ntasks=3"], [SMALL_WORKLOAD, "--keep-last", 2])
+        wait_until(lambda: slurm.get_job_state(job_id) == "COMPLETED", "the job has ended")
+        assert os.listdir(scratch) == []
+    assert "archive-interval" in run_nudge("status", "--archive", tmp_path / "archive").stdout

@@ -208,3 +208,14 @@ def test_bundled_libraries_precede_an_rpath(tmp_path: Path, dynamic_tags: str) -
     subprocess.run(["tar", "--extract", "--file", archive, "--directory", directory], check=True)
     build_libraries(2)
     assert run_command(directory / "program/bin/program").stdout == "11 1"
+
+
+def test_launch_divides_a_host_by_its_numa_domains(tmp_path: Path) -> None:
+    launcher = Launcher(tmp_path, SMALL_WORKLOAD)
+    launcher.mock_ssh.write_text(f'#!/bin/sh\necho "$@" >>{shlex.quote(str(launcher.ssh_log))}\n'
+                                 'case $2 in *thread_siblings*) printf "cores 48\\ncores 16\\n" ;; esac\n')
+    assert "Started 7 of 7 nodes" in launcher.launch_nodes(["a", "b", "c:9"]).stderr
+    commands = re.findall(r"--listen (\S+) .* --secret-file secret (.*?) *&", launcher.ssh_log.read_text())
+    assert sorted(commands) == [
+        *((f"{host}:{port}", f"--workers {count} --pin --first-core {core}")
+          for host in "ab" for port, count, core in [(7470, 24, 0), (7471, 24, 24), (7472, 16, 48)]), ("c:9", "")]

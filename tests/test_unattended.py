@@ -11,11 +11,20 @@ from test_reported_state import NodeProcesses
 
 PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207
+SURVIVORS = (0, 2, 3, 5, 6, 8)
 
 
 def get_watched_pid(watchdog: BackgroundProcess) -> int:
     pid = watchdog.process.pid
     return int(wait_until(lambda: Path(f"/proc/{pid}/task/{pid}/children").read_text().split(), "a node runs")[0])
+
+
+def lose_replica_set(cluster: NodeProcesses) -> None:
+    """A replica set is a third of the ring apart. This one has at most 2 of the 5 voters."""
+    for index in (1, 4, 7):
+        cluster.nodes[index].process.send_signal(signal.SIGSTOP)
+    for index in (1, 4, 7):
+        cluster.kill_node(index)
 
 
 def test_run_continues_after_the_loss_of_a_replica_set(processes: ProcessGroup, data_directory: Path) -> None:
@@ -24,17 +33,31 @@ def test_run_continues_after_the_loss_of_a_replica_set(processes: ProcessGroup, 
     cluster.wait_until_running(10)
     watch = processes.start_nudge("watch", *cluster.location)
     watch.wait_for_lines(10)
-    # A replica set is a third of the ring apart. This one has at most 2 of the 5 voters.
-    for index in (1, 4, 7):
-        cluster.nodes[index].process.send_signal(signal.SIGSTOP)
-    for index in (1, 4, 7):
-        cluster.kill_node(index)
+    lose_replica_set(cluster)
     cluster.nodes[0].wait_for_stderr("computing lost steps again from step 0")
     cluster.wait_until_running(get_status(*cluster.location)["committed_step"] + 5)
     cluster.stop_run()
     lines = watch.wait_for_exit()
     assert lines == compute_reference(SMALL_WORKLOAD, 1, len(lines))
-    run_nudge("verify", "--data-dir", *(cluster.get_directory(index) for index in (0, 2, 3, 5, 6, 8)))
+    run_nudge("verify", "--data-dir", *(cluster.get_directory(index) for index in SURVIVORS))
+
+
+def test_recomputation_from_the_origin_continues_after_a_stop(processes: ProcessGroup, data_directory: Path,
+                                                              tmp_path: Path) -> None:
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--scale", 1, "--steps", 7, "--data-dir", tmp_path / "source")
+    options = ["--recompute-after", 2, "--from", tmp_path / "source", "--keep-last", 2]
+    cluster = NodeProcesses(processes, data_directory, 9)
+    cluster.start_nodes(range(9), "--nodes", 9, *options)
+    cluster.wait_until_running(60)
+    lose_replica_set(cluster)
+    cluster.nodes[0].wait_for_stderr("computing lost steps again from step 7")
+    cluster.nodes[0].process.send_signal(signal.SIGTERM)
+    cluster.wait_for_exits(EXIT_RESUMABLE)
+    final_step = get_status("--data-dir", cluster.get_directory(0))["committed_step"] + 10
+    cluster.start_nodes(SURVIVORS, "--nodes", 6, *options, step_count=final_step)
+    cluster.wait_for_exits(0)
+    lines = run_nudge("watch", "--data-dir", *map(cluster.get_directory, SURVIVORS)).stdout.splitlines()
+    assert lines == compute_reference(SMALL_WORKLOAD, 1, final_step)
 
 
 def test_killed_node_is_restarted_three_times(processes: ProcessGroup, data_directory: Path) -> None:

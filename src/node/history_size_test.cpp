@@ -57,7 +57,7 @@ TEST(HistorySizeTest, CheckpointEntriesHaveABoundedSize) {
   ASSERT_GT(checkpoint.step, Step{});
   const std::size_t entry_bytes = encode_command(SetCheckpoint{{}, checkpoint}).size();
   // The reductions between two checkpoints have 10 KiB.
-  EXPECT_LT(entry_bytes, 100'000U);
+  EXPECT_LT(entry_bytes, 75'000U);
 }
 
 /// Commits of 10 MiB, which the checkers compare with the reference. The parameter is the checkpoint interval.
