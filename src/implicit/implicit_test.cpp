@@ -238,6 +238,32 @@ TEST(ImplicitStep, RetriesAfterARateThatIsNotFiniteAndNamesTheResidualsIfThatFai
                   AllOf(HasSubstr("'react' has found no acceptable step"), HasSubstr("Newton residuals were"))));
 }
 
+TEST(ImplicitStep, GivesBoundaryKernelsTheTimeOfEachStage) {
+  // u = t + x^2 / 2 solves du/dt = d2u/dx2, also on the grid.
+  Simulation<2> simulation(
+      {.root_patches = {2, 1}, .patch_cells = 4, .boundaries = {Boundary::kWall, Boundary::kPeriodic}});
+  const Field state = simulation.add_field("state", {.halo_width = 1});
+  const Scalar time = simulation.add_scalar("time");
+  const auto get_profile = [](const Point& point) { return point[0] * point[0] / 2; };
+  simulation.set_initializer(create_profile_kernel(state, get_profile));
+  simulation.set_boundary_kernel(state, 0, {}, [=](WallRegion& wall) {
+    wall.get_ghost_box().for_each_index([&](const Index& ghost) {
+      wall.write_ghosts()(ghost) = wall.get_scalar(time) + get_profile(wall.get_geometry().get_cell_center(ghost));
+    });
+  });
+  simulation.add_implicit_step(
+      "advance",
+      {.state = state,
+       .time = time,
+       .dt = simulation.add_scalar("dt", 1),
+       .implicit_rate = [&](Field input, Field output) { add_transport(simulation, input, output, -1, 1, 0); },
+       .relative_tolerance = 1e-6,
+       .duration = create_constant(1.5)});
+  EXPECT_LT(compute_max_error(simulation, run_simulation(simulation, 2).back(), state,
+                              [=](const Point& point) { return 3 + get_profile(point); }),
+            1e-6);
+}
+
 /// Diffusion and explicit convection on a mesh that changes in every step, inside other constructs.
 SimulationBase create_random_program(int seed) {
   const auto has_feature = [=](int feature) { return hash_to_unit({seed, feature}) < 0.5; };

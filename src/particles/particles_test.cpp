@@ -316,6 +316,58 @@ TEST(Particles, NeedNoReductionWithinAPromisedNumberOfCrossings) {
   EXPECT_THAT([&] { return run_flight(2); }, ThrowsMessage<Error>(HasSubstr("has not arrived after 2 patches")));
 }
 
+TEST(Particles, DrawNewNumbersInEachIterationWhileOneSpeciesCreatesAnother) {
+  struct Ion {
+    std::array<double, 2> position;
+    ParticleId id;
+  };
+  LatticeProgram program;
+  const auto ions = program.simulation.add_particles<Ion>("ions");
+  std::set<std::uint64_t> words;
+  std::size_t draw_count = 0;
+  const auto ionize = [&](ParticleRegion& region) {
+    const auto draw_word = [&](const auto& /*particle*/, RandomStream& random) {
+      words.insert(random());
+      ++draw_count;
+    };
+    region.for_each_particle(program.tracers, draw_word);
+    region.update_particles(ions, draw_word);
+    for (const Tracer& tracer : region.read_particles(program.tracers))
+      region.create_particle(ions, {{1 - tracer.position[0], tracer.position[1]}});
+  };
+  program.simulation.add_do_while(
+      [&] {
+        program.simulation.add_particle_kernel("ionize", ionize)
+            .reads(program.tracers)
+            .moves(ions)
+            .set_particles_per_task(100);
+      },
+      [](Control& control) { return control.get_iteration() < 2; });
+  std::ignore = run_simulation(program.simulation, 3);
+  EXPECT_EQ(draw_count, (1 + 2 + 3 + 4) * 4096);
+  EXPECT_EQ(words.size(), draw_count);
+}
+
+TEST(Particles, AreInitializedOrDroppedIfOnlyOneOfTwoRunsHasThem) {
+  LatticeProgram with_particles;
+  Simulation<2> plain(
+      {.root_patches = {4, 2}, .patch_cells = 4, .max_level = 1, .boundaries = {Boundary::kWall, Boundary::kWall}});
+  plain.add_field("field");
+  plain.set_initializer([](Region&) {});
+  for (SimulationBase* simulation : {&plain, &with_particles.simulation})
+    simulation->add_kernel("idle", [](Region&) {});
+  const auto convert_patch = [](const SimulationBase& source, const SimulationBase& target) {
+    PatchState former = PatchState::create_initial(source, 0);
+    PatchState patch(former.get_id(), {});
+    target.plan_continuation(source.get_configuration()).convert_patch(former, patch);
+    return patch;
+  };
+  const BlockId block = list_stored_species(with_particles.simulation.get_configuration()).front().block;
+  EXPECT_EQ(convert_patch(plain, with_particles.simulation).get_block_size(block),
+            512 * sizeof(Tracer) + sizeof(std::uint64_t));
+  EXPECT_EQ(convert_patch(with_particles.simulation, plain).get_block_size(block), 0);
+}
+
 TEST(Particles, TakeTheSideOfAnXPointThatTheirPathDoes) {
   // The upper face of root (0, 0) leads to root (0, 2).
   Simulation<2> simulation({.root_patches = {2, 3},
