@@ -1,7 +1,8 @@
 # Committing every step without stopping the computation
 
-**Status.** [Steps](#steps) 1 and 3 and a part of step 4 are built, and [measured](#results) on an overloaded machine only. Step 2 was tried and removed.
-The other steps are a design, and their gains are estimates. The roofline and the causes describe the code before these steps.
+**Status.** [Steps](#steps) 1, 2, 3, 5, 6, 8, 11 and 12 are built, several of them differently from this design: see [disk-queues.md](disk-queues.md), [link-threads.md](link-threads.md),
+[bit packing](compression.md#bit-packing) and [diskless-hosts.md](diskless-hosts.md). Steps 4 and 7 are partly built, and steps 9 and 10 are not. [The second round](#the-second-round) has today's
+figures, and most goals below are missed. The roofline, the causes and the text of the steps describe the code before any of this.
 
 **Problem.** With every step committed, nodes of many workers idle 25 to 72% on real kernels, because computing, compressing, sending and writing take
 turns. Measured at d32fc89 on an idle machine with 32 cores:
@@ -226,6 +227,36 @@ Each switch of a temporary build, on `heat` as above:
 
 The larger window gained nothing on loopback. Two held steps raised the peak of `light_kernel` from 456 to 544 MiB, where the bound for the mean share is 500 MiB,
 and its steps took 294 ms against 287. The memory-bound tests passed all the same, because their steps are under 12 MiB. Both changes were removed.
+
+## The second round
+
+Milliseconds per step on an idle machine with 32 cores, 3 nodes of 10 workers over TCP. These are single runs, before the engine's redesign and the last two changes below, and the first two columns are from other runs on the same kind
+of machine. They also include that day's faster mesh copies.
+
+| | d32fc89 | after steps 1, 3 and 4 | after steps 5, 6, 8 and 11 | with every 100th step committed | goal |
+|---|---|---|---|---|---|
+| `heat` | 78 | 58 | 42, 47, 50 | 22 | 28 |
+| `euler` | 177 | 173 | 133 | 96 | 68 |
+| `light_kernel` | 273 | 261 | 209 | 234, in a noisy series | 171 |
+| `strong_scaled` | 77 | 47 | 45, with faulty link threads | 40 | 38 |
+
+**Nearly all of the gain is from the link threads.** `euler` and `light_kernel` no longer wait for storage: 0% of their time, against 16% for `euler` without link threads. They are bound by their CPU time now, of which
+link and disk threads take about 22%. `heat` still waits 6 to 8% of its time for storage and has no work for 17%, although no thread is saturated. More held bytes, more threads and smaller groups each changed it by less than the
+noise. The cause was not found. A suspect is the latency of a step's last group, through four threads that each wait for a core.
+
+**A small node stalled a large one.** With 28, 2 and 2 workers, `heat32` took 136 ms a step, but the median gap between commits was 44 ms. A timeline of the profile showed pauses of 0.4 to 0.5 s. The small nodes held
+their records for a group commit of 4 steps, and could not finish those steps, because the large node was congested and waited for the first of them. The pause also lengthened the measured step time, and so the next pause. Now no
+node groups steps if the last commit gives the member with the most workers a group's worth. On a loaded machine that took `heat32` from 178 and 206 ms to 56, 58 and 60, together with the engine's redesign and the next change.
+Clusters of nodes with under 4 workers keep their grouping, and can still pause in this way if their states are very unequal.
+
+**Step 2 after all.** A node may hold as many compressed bytes as its oldest step has uncompressed, which is what incompressible data takes anyway. With a switch that held about as much, `heat` took 46.0 ms against 49.2 and 38 MiB more, and `euler`
+135.2 against 134.7. With 28 workers, uniform Euler waited for storage 1% of its time instead of 12%. The rule itself was not timed on an idle machine.
+
+**One node of 28 workers** was measured on a loaded machine only, beside two nodes of 2 workers that had an eighth of the patches. Uniform Euler with 128^3 cells took 85 and 89 ms a step, 90 ms over 100 steps, and 48 ms with rare commits.
+Nobody waited for storage. Presumably the small nodes were the limit, whose 2 cores also received and wrote all copies. For `heat32` the large node committed 2.0 GB/s of state, against the goal of 3.
+
+**Next.** Let the link and disk threads of `heat` poll briefly, or give them their own core, and trace one step's last group. Open several segments per writer for incompressible data (step 9). Compress archive parts in
+jobs (step 10). Charge link threads in the simulator.
 
 ## How to measure a step
 
