@@ -168,4 +168,37 @@ flag in `StageBuilder::sends` would be exact.
 
 ## Against the goals
 
+Milliseconds per step in three alternating runs on an idle 32-core virtual machine. The new commit also has faster copies in the mesh library
+and faster storage, and `blob` has kernels that take 48 us per patch instead of 100. It lacks the later changes to the engine.
+
+| case | d32fc89 | new | ratio of medians | goal |
+|---|---|---|---|---|
+| `blob` in the many-core suite | 289, 196, 220 | 52, 79, 52 | 4.3 | 3.5 |
+| the developed blob, 700 steps on 4 nodes | 30.5, 33.7, 32.9 | 9.7, 12.3, 9.7 | 3.4 | |
+| `edge` in the suite | 255, 220, 239 | 136, 174, 155 | 1.5 | 2.4 |
+| Poisson, 2048^2 in patches of 64^2, on 16 nodes | 252, 268, 262 | 236, 236, 234 | 1.1 | about 130 ms, half of MLMG's time |
+
+Poisson spends 40% of its time in tasks, 27% in the runtime and 33% idle. A trace on a shared machine shows two causes of the idle time. The
+root's reply reaches the other nodes about 2 ms after its task ends, and the last exchanges of a cycle wait for the slowest node. The
+tasks alone take 94 ms, so the goal also needs fewer passes over memory. Not storing the image would save 3 of 21.
+
+MLMG took 257 ms in one run on the shared machine.
+
+`compare_blob2d.py` against BOUT++ 5.2.0, on 8 cores of the *shared* machine. The last column is Nudge alone on the idle one.
+
+| ms per step | runs | Nudge | BOUT++ | speedup; the goal is 4 | relative difference | idle |
+|---|---|---|---|---|---|---|
+| `blob2d`, 256^2 | 3 | 2.04 (1.88-2.28) | 5.97 (5.94-6.02) | 2.9 | 4e-11 | 1.47, 2.16, 1.82 |
+| | 2 | 1.97 (1.91-2.02) | 5.25 (4.89-5.60) | 2.7 | | |
+| `blob2d-outerloop`, 256^2 | 3 | 1.92 (1.56-1.94) | 4.73 (4.48-4.75) | 2.5 | 7e-11 | 1.25, 1.79, 1.14 |
+| | 2 | 1.65 (1.63-1.66) | 4.55 (4.45-4.65) | 2.8 | | |
+| `blob2d`, 1024^2 | 1 | 26.1 | 93.0 | 3.6 | 6e-13 | 22.4, 23.9, 21.8 |
+| `blob2d-outerloop`, 1024^2 | 1 | 15.6 | 68.0 | 4.4 | 5e-13 | 11.1, 20.3, 13.3 |
+
+A first run at 256^2, on cores that other programs shared, gave 1.7 and 2.2.
+
+At 256^2 a Runge-Kutta stage has 200 us of tasks and three messages in sequence, each of which takes 70 to 150 us between nodes. 4 nodes are
+as fast as 8. The root knows the ends of the neighbors' lines, so its reply could replace the exchange of the potential. At 1024^2, the
+spectral diffusion of `blob2d` is a third of its task time: four transforms, and a field that is written and read again.
+
 [The serial parts](coarse-grid.md) have their own entry.
