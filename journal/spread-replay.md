@@ -46,3 +46,8 @@ With 2 lost nodes, 4 of the 30 heirs get 3 patches, which alone is 9%.
 
 The second row probably explains the replay of 156 s in `id-lookup.md`, in which one node was busy and 14 were idle. That run had not committed yet, so no
 record named a holder, and all tiles of a lost node went to a single member. That run itself was not repeated.
+
+## Slow nodes, measured again
+
+Simulated, one seed: 499 nodes of `campaign.toml` with patches of 512 bytes, and 6 of them with `busy-core,5` from 3 s on. Steps 13 to 28 took 16.79 s, against
+16.57 s without the fault. That is 98.7% of the rate, with one epoch for all six.

@@ -402,6 +402,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   // A bad workload is reported before any wait for other nodes.
   Workload workload = load_workload(workload_options, std::max<std::uint32_t>(kMinNodeCount, config.run.node_count),
                                     create_application);
+  if (!config.is_in_local_cluster) print_application_warnings(workload);
   if (arguments.listen_address.empty()) choose_batch_scale(config, workload, create_application, start.sources);
   const Buffer given_options = encode_shared_options(config.run);
   if (!state.is_reexecuted) state.stop_reason = find_job_stop_reason();

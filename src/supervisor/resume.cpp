@@ -47,6 +47,7 @@ Workload load_or_resume_workload(const std::filesystem::path& directory, RunOpti
   const std::optional<RunIdentity> stored = find_stored_identity({directory, run.archive_directory});
   const std::uint64_t default_scale = stored ? find_scale(*stored).value_or(run.node_count) : run.node_count;
   Workload workload = load_workload(run.workload, default_scale, create_application);
+  print_application_warnings(workload);
   run.workload.scale = workload.scale;
   if (!StoredCluster({directory}).has_run()) check_no_segments(directory);
   if (!stored) return workload;
