@@ -108,7 +108,9 @@ The survey of a Fourier plane took 55 ns per cell in `edge`, mostly to build and
   two lines into one complex transform was rejected, because a line of 1e20 would put its rounding errors into its partner. FFTW selects its
   code by the processor, and Debian 12 has no pocketfft.
 
-In `perf`, the direct solves took about a quarter of `edge`'s work, and now no function of theirs has more than 0.6%.
+In `perf`, the direct solves took about a quarter of `edge`'s work, and now no function of theirs has more than 0.6%. After 8 steps of
+the suite's `edge`, its fields differ from those of 56704e1, before this work, by at most 6e-14 of their largest values. That commit already
+differs from d32fc89 by up to 4e-6.
 
 ## Earlier local changes
 
