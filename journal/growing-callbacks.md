@@ -28,4 +28,24 @@ nodes at a time.
 **Record searches** asked 3, 15, 63 members and so on, directly. They now ask 15, and then follow the tree. That still reaches every member, since only that proves that no copy exists, but opens no link
 except from a holder.
 
+## Results
+
+Simulated on `fast`, one seed, before the engine's queues per worker. `campaign.toml` with 12 patches of 4 x 4 cells per node and one worker, steps 2 to 12, on the node with the highest total:
+
+| nodes | KB sent per step | ms of CPU per step outside tasks | longest callback, ms | MB sent until the first commit |
+|---|---|---|---|---|
+| 256 | 91 | 6.4 | 1.8 | 0.2 |
+| 10,000 | 70 | 12.7 | 25 | 8.3 |
+
+So the steps stay within a factor of 2, barely. The start does not: the root sends the view and the tile table to each child.
+
+Two other goals are missed:
+
+- `campaign.toml` with patches of 8 x 8 and 32 workers should take 43 ms a step on 10,000 nodes. Steps 5 to 8 take 50 ms on 256 nodes and 55 on 2,000, where they took 49 and 51 before surveys
+  were charged. The last figure of 55 also includes the end of its run. So most of the gap to the critical path of 40 ms does not come from the cluster's size. 10,000 such nodes need about 40 GB, and were not run.
+- `strong_scaled.toml` should spend 80% in tasks on 1,024 nodes of 32 workers with 50 Gbit/s. On 128 such nodes, which take 15 GB, it spends 15% over 6 steps. A node sends 45 MB a step for 17 ms of tasks,
+  and the model charges all those bytes to one event loop, which is 73% busy, two thirds of that with copies. The model needs a thread per data link, and a disk as fast as memory, before it can answer this.
+
+`blob` and `edge` were not measured on 2,000 nodes.
+
 `tests/test_cluster_growth.py` compares the busiest node of 520 and 2,080 simulated nodes.

@@ -35,6 +35,8 @@ Milliseconds per round on 499 `slow` nodes over 30 rounds, and per step of 22 ro
   round depends on the decision. Exempting halos from late packets changed nothing (118.5).
 - Sending a packet twice on one connection gains nothing, as TCP keeps the order. Two whole trees, of which the first to finish counts, were rejected on paper: each has its own worst packet.
 
+Over 8 steps with the cold start, `solver.toml` went from 2,090 to 1,809 ms a step: 1.16 times as fast, where the goal was 1.3.
+
 Chosen: radix 4 always, and mirrors where they pay. Two reports of one subtree are compared by a count of changes, not by arrival, because either twin may lack a part.
 
 One run of radix 16 with mirrors on 256 `fast` nodes had a commit gap of 0.57 s after its reductions had finished. That was not investigated.
