@@ -63,3 +63,6 @@ Newton and 60 Krylov iterations.
 
 The preconditioner's walls were first `wall(u) - wall(0)`. Its rounding error is large against a small correction, and the
 elliptic solve refused it as not affine. The slope is now taken at 2^200.
+
+The first profile of that example under `reference` had 42% of its time in the delivery of messages, which offered all
+unreceived ones again at every stage. A step with hundreds of solves has many of those.
