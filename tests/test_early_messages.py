@@ -2,12 +2,9 @@
 
 from pathlib import Path
 
-import pytest
-
 from cluster_harness import BINARY_DIRECTORY, ProcessGroup, wait_until
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a stage takes its early messages under the node lock")
 def test_stage_with_very_many_early_messages_evicts_no_node(processes: ProcessGroup, tmp_path: Path) -> None:
     workload = tmp_path / "input.txt"
     workload.write_text("step_count 1\npatch_count 2\nround_count 600001\nhas_backlog 1\n")

@@ -62,7 +62,7 @@ Reducer::Reducer(const Platform& platform, Messenger& messenger, SpillFiles& spi
                     [this](ReductionKey key) { return !routes_.pair.parent || callbacks_.is_locally_complete(key); },
                 .merge_reports = std::bind_front(&Reducer::merge_reports, this)},
                &platform.clock),
-      step_results_(spill_files, base_resident_bytes, callbacks_.on_load),
+      step_results_(spill_files, base_resident_bytes, [this](const auto& /*results*/) { callbacks_.on_load(); }),
       scan_timer_(platform.clock, [this] { forward_complete_partials(); }) {
   messenger.subscribe<ReportsMessage>([this](NodeId, ReportsMessage message) { receive_reports(std::move(message)); });
   messenger.subscribe<ResultsProbe>([this, &spill_files](NodeId source, ResultsProbe probe) {

@@ -149,6 +149,8 @@ struct Activation : ActivationState {
   Measurements finished_measurements;     ///< Of those.
   Duration queued_interior_time{};        ///< The node's time in interior tasks when the last visit was queued.
 
+  std::uint32_t searched_port_count = 0;  ///< Of its stage, in the router's backlog since its last visit.
+
   std::uint64_t chunk_generation = 0;  ///< Storage::get_chunk_generation at the last record.
   std::uint64_t serial = 0;            ///< Changes when the activation leaves, which voids references to it.
   std::size_t table_index = 0;

@@ -11,6 +11,8 @@ namespace {
 
 /// Bounds the time of find_idle_cause. While workers are idle, most activations are in the oldest step.
 constexpr std::size_t kMaxIdleProbeCount = 32;
+/// Lets the event loop serve its sockets between two slices.
+constexpr Duration kBacklogSliceInterval = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -25,14 +27,14 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                {.is_locally_complete =
                     [this](ReductionKey key) { return get_table().get_counts().have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
-                .on_load = [this] { deliver_loaded_inputs(); },
+                .on_load = [this] { deliver_loaded_results(); },
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); }}),
       router_(context.platform, context.messenger, context.application, spill_files_, context.resident_traffic_bytes,
               {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
                .deliver_state = [this](const RoutedState& state) { receive_state(state); },
                .count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
                .on_congestion_end = [this] { context_.platform.executor.wake_worker(); },
-               .on_backlog_load = [this] { deliver_loaded_inputs(); }}),
+               .on_backlog_load = std::bind_front(&Engine::deliver_loaded_messages, this)}),
       window_(context, reducer_),
       effect_timer_(context.platform.clock,
                     [this] {
@@ -42,7 +44,8 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                       router_.set_idle(core_.get_idle_worker_count() > 0);
                       router_.flush();
                     }),
-      spawn_timer_(context.platform.clock, [this] { continue_spawn(); }) {}
+      spawn_timer_(context.platform.clock, [this] { continue_spawn(); }),
+      backlog_timer_(context.platform.clock, [this] { continue_backlog_search(); }) {}
 
 void Engine::on_view(const ViewPointer& view) {
   const SafePoint safe_point = core_.enter_safe_point();
@@ -132,7 +135,7 @@ bool Engine::may_start_jobs() {
 bool Engine::has_pending_work() const {
   // The owner runs a lent task itself if the loan is lost.
   return is_recovering_ || core_.count_queued_jobs() + core_.get_lent_task_count() > 0 ||
-         router_.has_background_work() || !pending_spawns_.empty();
+         router_.has_background_work() || !pending_spawns_.empty() || !backlog_readers_.empty();
 }
 
 Duration IdleTimes::*Engine::find_idle_cause() {
@@ -188,8 +191,19 @@ void Engine::deliver_results() {
   report_progress();
 }
 
-void Engine::deliver_loaded_inputs() {
-  core_.deliver_loaded_inputs();
+void Engine::deliver_loaded_results() {
+  core_.deliver_results();
+  wake_workers();
+}
+
+void Engine::deliver_loaded_messages(const std::vector<PatchMessage>& messages) {
+  core_.deliver_loaded_messages(messages);
+  wake_workers();
+}
+
+void Engine::continue_backlog_search() {
+  if (core_.take_backlog_messages(backlog_readers_.front())) backlog_readers_.pop_front();
+  if (!backlog_readers_.empty()) backlog_timer_.start(kBacklogSliceInterval);
   wake_workers();
 }
 

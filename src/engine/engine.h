@@ -108,7 +108,10 @@ class Engine final : private EngineQueries {
   void report_progress();
   bool deliver_message(PatchMessage& message);
   void deliver_results();
-  void deliver_loaded_inputs();
+  void deliver_loaded_results();
+  void deliver_loaded_messages(const std::vector<PatchMessage>& messages);
+  /// Searches one slice of the ports of the first of `backlog_readers_`.
+  void continue_backlog_search();
   void finish_step(const SafePoint& safe_point, Activation& activation, FinishedStep& finished);
   void add_step_output(const Activation& activation, const StepEnd& end);
   void start_successors(const SafePoint& safe_point, Activation& activation, FinishedStep& finished);
@@ -150,8 +153,10 @@ class Engine final : private EngineQueries {
   /// The activations whose children are started in slices. Each stays live and visited until its last one, so that no
   /// recovery, reduction or commit takes its step as finished.
   std::deque<std::pair<Activation*, FinishedStep>> pending_spawns_;
+  std::deque<ActivationReference> backlog_readers_;  ///< Those whose stages have many ports left to search.
   Timer effect_timer_;
   Timer spawn_timer_;
+  Timer backlog_timer_;
   alignas(kCacheLineBytes) std::atomic<bool> was_stopped_ = false;
 };
 

@@ -22,9 +22,9 @@ class EngineQueries {
   // Under the node lock.
   /// Null if the result is not known yet, or is spilled.
   [[nodiscard]] virtual const ResolvedReduction* find_result(ReductionKey key) const = 0;
-  /// Starts to load the result if it is spilled. EngineCore::deliver_loaded_inputs then follows.
+  /// Starts to load the result if it is spilled. EngineCore::deliver_results then follows.
   virtual void load_result(ReductionKey key) = 0;
-  // See Router. EngineCore::deliver_loaded_inputs follows a load.
+  // See Router. EngineCore::deliver_loaded_messages follows a load.
   virtual void add_backlog_message(PatchMessage message) = 0;
   [[nodiscard]] virtual std::optional<PatchMessage> take_backlog_message(const MessageKey& key) = 0;
 
@@ -86,10 +86,11 @@ class EngineCore {
   bool deliver_message(PatchMessage& message);
   /// Call when find_result has more results, and for WorkerLedger::awaited_keys that it has.
   void deliver_results();
-  /// Call when spilled messages or results have been loaded.
-  void deliver_loaded_inputs();
-  /// For WorkerLedger::backlog_readers. Moves the messages that the stage lacks from the backlog to the mailbox.
-  void take_backlog_messages(ActivationReference reader);
+  /// Call when these messages of the backlog have been loaded. Takes those that the stages of their destinations lack.
+  void deliver_loaded_messages(const std::vector<PatchMessage>& messages);
+  /// For WorkerLedger::backlog_readers. Moves some of the messages that the stage lacks from the backlog to the
+  /// mailbox. Returns false if it must be called again.
+  [[nodiscard]] bool take_backlog_messages(ActivationReference reader);
   /// Call when the backlog has got a message other than through the core, or has become empty.
   void set_backlog(bool has_backlog) { has_backlog_.store(has_backlog, std::memory_order_relaxed); }
 
@@ -178,6 +179,7 @@ class EngineCore {
   void start_step(WorkerState& worker, Activation& activation);
   /// Returns false, without taking the message, if it belongs in the backlog.
   [[nodiscard]] bool add_message(WorkerState& worker, Activation& activation, PatchMessage& message);
+  void take_backlog_message(Activation& activation, const MessageKey& key);
   static void add_contribution(WorkerState& worker, Activation& activation, Contribution& contribution);
   void update_load(WorkerState& worker, Activation& activation, Duration task_time);
 

@@ -7,6 +7,8 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kMailboxStageCount = 3;
+/// No heartbeat is sent while a callback holds the node lock. This many lookups take some milliseconds.
+constexpr std::size_t kMaxBacklogLookupCount = 4096;
 
 /// False while a visit owns the execution. The visit that follows drops such a message.
 bool is_repeated_message(const Activation& activation, const PatchMessage& message) {
@@ -74,25 +76,37 @@ void EngineCore::send_messages(WorkerState& worker, std::span<SentMessage> messa
   }
 }
 
-void EngineCore::take_backlog_messages(ActivationReference reader) {
+bool EngineCore::take_backlog_messages(ActivationReference reader) {
   Activation& activation = *reader.activation;
   const std::lock_guard guard(activation.lock);
   // The end of a visit asks again.
-  if (activation.serial != reader.serial || activation.phase != Activation::Phase::kInStage) return;
+  if (activation.serial != reader.serial || activation.phase != Activation::Phase::kInStage) return true;
   const std::span<const StageGraph::Port> ports = activation.execution.get_graph().get_receives();
-  for (std::size_t index = 0; index < ports.size(); ++index) {
+  std::uint32_t& index = activation.searched_port_count;
+  for (std::size_t lookup_count = 0; index < ports.size() && lookup_count < kMaxBacklogLookupCount; ++index) {
     if (activation.execution.has_message(index)) continue;
-    const MessageKey key{activation.id.step, activation.id.patch, ports[index].peer, ports[index].tag};
-    if (std::optional<PatchMessage> message = queries_.take_backlog_message(key))
-      activation.mailbox.add_message(std::move(*message));
+    ++lookup_count;
+    take_backlog_message(activation, {activation.id.step, activation.id.patch, ports[index].peer, ports[index].tag});
   }
+  return index == ports.size();
+}
+
+void EngineCore::take_backlog_message(Activation& activation, const MessageKey& key) {
+  std::optional<PatchMessage> message = queries_.take_backlog_message(key);
+  if (!message) return;
+  activation.mailbox.add_message(std::move(*message));
   if (activation.mailbox.is_wait_over()) queue_visit(workers_.get_control(), activation);
 }
 
-void EngineCore::deliver_loaded_inputs() {
-  deliver_results();
-  if (!has_backlog_.load(std::memory_order_relaxed)) return;
-  for (Activation* live : table_.get_live()) take_backlog_messages({live, live->serial});
+void EngineCore::deliver_loaded_messages(const std::vector<PatchMessage>& messages) {
+  for (const PatchMessage& message : messages) {
+    const auto [patch, step] = message.destination;
+    std::unique_lock<PollingLock> guard;
+    Activation* activation = ActivationTable::lock_predecessor(table_.find_patch(patch), step, guard);
+    if (activation == nullptr || activation->phase != Activation::Phase::kInStage) continue;
+    if (activation->execution.is_received_in_stage(message))
+      take_backlog_message(*activation, {step, patch, message.source, message.tag});
+  }
 }
 
 void EngineCore::add_contribution(WorkerState& worker, Activation& activation, Contribution& contribution) {

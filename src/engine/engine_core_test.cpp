@@ -161,7 +161,7 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
       for (SentMessage& sent : ledger.messages) {
         if (!core.deliver_message(sent.message)) undelivered_messages.push_back(std::move(sent.message));
       }
-      for (const ActivationReference reader : ledger.backlog_readers) core.take_backlog_messages(reader);
+      for (const ActivationReference reader : ledger.backlog_readers) EXPECT_TRUE(core.take_backlog_messages(reader));
       for (const auto& [activation, finished] : ledger.finished_steps) {
         EXPECT_EQ(activation->id.step, kLastStep);
         std::vector<PatchMessage> messages;

@@ -166,6 +166,7 @@ void EngineCore::finish_visit(WorkerState& worker, Visit& visit) {
   activation.port_count = static_cast<std::uint32_t>(activation.execution.get_graph().get_receives().size());
   activation.mailbox.begin_wait(visit.message_wait, visit.messages);
   activation.max_port_count = std::max(activation.max_port_count, activation.port_count);
+  activation.searched_port_count = 0;
   if (has_backlog_.load(std::memory_order_relaxed))
     worker.ledger->backlog_readers.push_back({&activation, activation.serial});
   bool has_new_input = await_reductions(worker, visit) || activation.mailbox.is_wait_over();

@@ -53,7 +53,11 @@ void Engine::take_ledger(WorkerState& worker) {
 
   if (std::ranges::any_of(ledger->awaited_keys, [this](ReductionKey key) { return reducer_.has_result(key); }))
     core_.deliver_results();
-  for (const ActivationReference reader : ledger->backlog_readers) core_.take_backlog_messages(reader);
+  for (const ActivationReference reader : ledger->backlog_readers) {
+    if (core_.take_backlog_messages(reader)) continue;
+    backlog_readers_.push_back(reader);
+    backlog_timer_.start_unless_pending(Duration::zero());
+  }
   if (!ledger->backlog_readers.empty()) core_.set_backlog(router_.has_backlog());
   lender_->on_tasks(ledger->queued_tasks);
   unflushed_late_visit_count_ += ledger->late_visit_count;

@@ -98,6 +98,7 @@ void Engine::sample_successors(const Activation& activation, const StepEnd& end,
   if (!end.spawned.empty()) sampler_.record_spawn(activation.id.step);
   if (activation.id.step != sampler_.get_step()) return;
   std::vector<PatchSample> samples;
+  samples.reserve(end.spawned.size() + 1);
   for (const PatchState& child : end.spawned) samples.push_back(activation.create_sample(child, true));
   if (end.continues) samples.push_back(activation.create_sample(activation.execution.get_state()));
   sampler_.add_activation(finished_load, samples);

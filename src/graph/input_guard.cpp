@@ -74,7 +74,7 @@ void InputGuard::add_input(InputName name, ConstBytes bytes) const {
   const bool is_message = name.kind == InputName::Kind::kMessage;
   if (is_exhaustive_ || bytes.size() <= (is_message ? kSliceBytes - 1 : kMaxWholeInputBytes)) {
     snapshot_.whole_inputs.emplace_back(name, bytes);
-    snapshot_.copies.insert(snapshot_.copies.end(), bytes.begin(), bytes.end());
+    snapshot_.copies.insert(snapshot_.copies.end(), bytes.data(), bytes.data() + bytes.size());
     return;
   }
   const std::size_t slice_count = is_message ? 1 : kSliceCount;

@@ -56,7 +56,7 @@ PatchState::PatchState(const PatchRecord& record)
     Block& block = blocks_.emplace_back(Block{.data = Buffer::allocate(size_bytes)});
     for (std::uint64_t offset = 0; offset < size_bytes; offset += kChunkSizeBytes, ++chunk) {
       NUDGE_CHECK(chunk != record.chunks.end() && chunk->data.size() == std::min(kChunkSizeBytes, size_bytes - offset));
-      std::ranges::copy(chunk->data.get_bytes(), block.data.get_mutable_bytes().data() + offset);
+      std::copy_n(chunk->data.data(), chunk->data.size(), block.data.get_mutable_bytes().data() + offset);
       block.chunks.push_back({chunk->hash, ChunkStatus::kHashed});
     }
   }
@@ -107,8 +107,8 @@ MutableBytes PatchState::resize_block(BlockId block_id, std::uint64_t size_bytes
   if (size_bytes != block.data.size() || block.data.is_shared()) {
     Buffer resized = Buffer::allocate(size_bytes);
     const MutableBytes bytes = resized.get_mutable_bytes();
-    const auto prefix_end = std::copy_n(block.data.data(), std::min(size_bytes, block.data.size()), bytes.begin());
-    std::fill(prefix_end, bytes.end(), std::byte{0});
+    std::byte* const prefix_end = std::copy_n(block.data.data(), std::min(size_bytes, block.data.size()), bytes.data());
+    std::fill(prefix_end, bytes.data() + size_bytes, std::byte{0});
     block.data = std::move(resized);
   }
   block.lifetime = lifetime;

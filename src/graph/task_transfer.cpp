@@ -167,7 +167,7 @@ void apply_block_effects(PatchExecution& execution, TaskIndex task, const TaskEf
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const auto& [data, lifetime] = effects.blocks[index];
     if (blocks[index].is_resizable) {
-      std::ranges::copy(data.get_bytes(), state.resize_block(blocks[index].block, data.size(), lifetime).begin());
+      std::copy_n(data.data(), data.size(), state.resize_block(blocks[index].block, data.size(), lifetime).data());
     } else {
       apply_xor_runs(state.get_prepared_bytes(blocks[index].block, blocks[index].range), data.get_bytes());
     }

@@ -21,8 +21,9 @@ class SpillMap {
  public:
   using Values = std::vector<Value>;
 
-  /// The parts in memory take about half of `base_resident_bytes`. `on_load` follows each read that load_value starts.
-  SpillMap(SpillFiles& files, std::uint64_t base_resident_bytes, std::function<void()> on_load)
+  /// The parts in memory take about half of `base_resident_bytes`. `on_load` follows each read that load_value starts,
+  /// and gets the values of the part, erased ones too.
+  SpillMap(SpillFiles& files, std::uint64_t base_resident_bytes, std::function<void(const Values&)> on_load)
       : files_(files), base_resident_bytes_(base_resident_bytes), on_load_(std::move(on_load)) {}
 
   /// Ignored if `key` is present. `payload_bytes` is what `value` holds outside itself.
@@ -172,11 +173,11 @@ class SpillMap {
     if (!has_part(serial)) return;
     Part& part = parts_.at(serial);
     part.is_loading = false;
-    part.values = std::make_shared<Values>(std::move(values));
+    const auto loaded_values = part.values = std::make_shared<Values>(std::move(values));
     cached_parts_.push_part(serial, part.size_bytes);
     while (const auto evicted = cached_parts_.pop_excess_part(base_resident_bytes_ / 4))
       parts_.at(*evicted).values = nullptr;
-    on_load_();
+    on_load_(*loaded_values);
   }
 
   void release_location(Location location) {
@@ -191,7 +192,7 @@ class SpillMap {
 
   SpillFiles& files_;
   std::uint64_t base_resident_bytes_;
-  std::function<void()> on_load_;
+  std::function<void(const Values&)> on_load_;
   absl::btree_map<Key, Location> locations_;
   PackedMap<Key, Location> packed_locations_;  ///< Of the keys that were added while `locations_` was full.
   std::map<std::uint32_t, Part> parts_;        ///< By serial. Each has a key.

@@ -39,8 +39,8 @@ class Router {
     std::function<void(const RoutedState&)> deliver_state;
     std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
     std::function<void()> on_congestion_end;
-    /// take_backlog_message has more messages.
-    std::function<void()> on_backlog_load;
+    /// take_backlog_message has these messages again, unless they have been taken.
+    std::function<void(const std::vector<PatchMessage>&)> on_backlog_load;
   };
 
   Router(const Platform& platform, Messenger& messenger, const Application& application, SpillFiles& spill_files,
