@@ -124,7 +124,7 @@ Job* Dispatcher::try_next_job(std::size_t worker_index, Duration cpu_time) {
   worker.state.new_job_count += was_idle ? 1 : 0;
   engine_.wake_workers(worker.state);
   if (job == &worker.batch && worker.state.owes_flush)
-    executor.run_under_node_lock(false, [&] { engine_.flush_messages(worker.state, false); });
+    executor.run_under_node_lock(true, [&] { engine_.flush_messages(worker.state, false); });
   return job;
 }
 
@@ -243,7 +243,8 @@ Job* Dispatcher::assign_compute_job(Worker& worker, bool has_node_lock) {
 Job* Dispatcher::assign_compute_tasks(Worker& worker, bool has_node_lock) {
   TaskLender& lender = engine_.get_lender();
   const bool has_demand = lender.get_demand() != TaskLender::Demand::kNone;
-  if (has_demand && !has_node_lock) return nullptr;
+  // A task may take far longer than estimated, and no other patch or node may have to wait for its end.
+  if (!has_node_lock && (has_demand || worker.state.owes_flush || worker.state.ledger->is_awaited())) return nullptr;
   // The lender sees a long task before it starts, since the other tasks of its patch cannot be lent while it runs.
   const Duration max_time = std::max(JobBatch::kMaxComputeTime, kLenderInterval * std::ssize(workers_));
   worker.popped_work.clear();

@@ -71,8 +71,6 @@ bool WorkerLedger::is_urgent() const {
   return has_progress || !finished_steps.empty() || !failures.empty() || size_bytes >= kMaxLedgerBytes;
 }
 
-bool WorkerLedger::is_due() const {
-  return !messages.empty() || !awaited_keys.empty() || !backlog_readers.empty() || size_bytes >= kDueLedgerBytes;
-}
+bool WorkerLedger::is_due() const { return is_awaited() || size_bytes >= kDueLedgerBytes; }
 
 }  // namespace nudge

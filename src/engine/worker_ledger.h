@@ -40,6 +40,10 @@ struct WorkerLedger {
 
   /// True if its worker must report it before the next job.
   [[nodiscard]] bool is_urgent() const;
+  /// True if patches probably wait for what is in it.
+  [[nodiscard]] bool is_awaited() const {
+    return !messages.empty() || !awaited_keys.empty() || !backlog_readers.empty();
+  }
   /// True if its worker should report it before the next job that computes.
   [[nodiscard]] bool is_due() const;
 
