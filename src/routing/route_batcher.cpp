@@ -15,7 +15,7 @@ constexpr int kFlushDelayFactorInReduction = 200;
 constexpr Duration kMaxIdleCredit = std::chrono::milliseconds(1);
 
 /// A mesh patch sends one tag to at most 4 neighbors. See journal/solver-speed.md.
-constexpr std::size_t kMinReplyFanOutCount = 8;
+constexpr std::size_t kMinReplyFanOutCount = 5;
 
 /// A node that runs lost work again may neither begin a new stage nor become idle for long.
 constexpr std::uint64_t kMaxPendingBatchBytes = 4 << 20;

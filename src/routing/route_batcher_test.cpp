@@ -74,7 +74,7 @@ TEST(RouteBatcherTest, SendsTheFirstReplyToAGatherInEachStageAtOnce) {
     pair.get_batcher().flush_due();
     EXPECT_EQ(count_batches_for_fan_out(1, 4), 0);
     EXPECT_EQ(count_batches_for_fan_out(2, 4), 0);
-    EXPECT_EQ(count_batches_for_fan_out(3, 20), 1);
+    EXPECT_EQ(count_batches_for_fan_out(3, stage_index == 0 ? 20 : 5), 1);
     EXPECT_EQ(count_batches_for_fan_out(4, 20), 0);
   }
 }
