@@ -134,7 +134,6 @@ struct Activation : ActivationState {
   bool is_on_border = false;             ///< A message of its last visit that sent any was not delivered directly.
   bool needs_ready_queue = false;        ///< For its next step, which is audited.
 
-  std::uint32_t next_worker_index = 0;        ///< Replaces `worker_index` when nothing of it is queued.
   Duration visit_time{};                      ///< Expected of its next visit that can compute.
   Step first_step;                            ///< It has had the same token on this node since then.
   Step last_step = kMaxStep;                  ///< The patch's next step after this one was admitted separately.

@@ -97,6 +97,16 @@ void ActivationTable::drop_steps_through(Step step) {
   });
 }
 
+std::vector<Activation*> ActivationTable::sample_live() const {
+  const std::size_t stride = get_sample_stride();
+  if (stride == 1) return live_;
+  std::vector<Activation*> sample;
+  // A regular pattern could select only one kind of children.
+  for (std::size_t index = 0; index + stride <= live_.size(); index += stride)
+    sample.push_back(live_[index + mix_bits(index) % stride]);
+  return sample;
+}
+
 Activation* ActivationTable::find_live(ActivationId id) const {
   std::unique_lock<PollingLock> guard;
   Activation* live = lock_predecessor(find_patch(id.patch), id.step, guard);

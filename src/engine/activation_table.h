@@ -63,6 +63,11 @@ class ActivationTable {
   void prefetch_lookup(PatchId patch) const { live_by_patch_.prefetch(patch); }
   /// In an order that depends only on the sequence of calls.
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
+  /// Estimates look at every this many of get_live, so that their time is bounded. It is 1 for up to 16,384.
+  [[nodiscard]] std::size_t get_sample_stride() const {
+    return 1 + (std::max<std::size_t>(live_.size(), 1) - 1) / 16384;
+  }
+  [[nodiscard]] std::vector<Activation*> sample_live() const;
 
   // Thread-safe.
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_.load(std::memory_order_relaxed); }

@@ -41,7 +41,7 @@ Activation& EngineCore::add_activation(const SafePoint& safe_point, ActivationSt
   Activation& activation = table_.add_activation(safe_point, std::move(state));
   activation.runs_inline = activation.needs_ready_queue = false;
   activation.max_port_count = static_cast<std::uint32_t>(activation.neighbors.size());
-  activation.next_worker_index = static_cast<std::uint32_t>(activation.table_index % worker_count_);
+  activation.worker_index = 0;
   ++unassigned_count_;
   gate_activation(workers_.get_control(), activation);
   workers_.get_control().gated[activation.id.step].push_back({{&activation, activation.serial}, true});
@@ -77,7 +77,7 @@ void EngineCore::start_step(WorkerState& worker, Activation& activation) {
   const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * worker_count_;
   const bool is_audited = std::exchange(activation.needs_ready_queue, false) || !allows_inline_tasks_;
   activation.runs_inline = activation.runs_inline && has_enough_patches && !is_audited;
-  activation.worker_index = activation.next_worker_index;
+  update_worker_index(activation);
   activation.phase = Activation::Phase::kQueued;
   erase_all(activation.tasks);
   queue_visit(worker, activation);
@@ -92,13 +92,22 @@ ActivationState EngineCore::remove_activation(const SafePoint& safe_point, Activ
 }
 
 void EngineCore::assign_workers() {
+  std::vector<PatchId> ids;
+  std::ranges::transform(table_.sample_live(), std::back_inserter(ids),
+                         [](const auto* live) { return live->id.patch; });
+  std::ranges::sort(ids);
   const SafePoint safe_point = enter_safe_point();
-  std::vector<std::pair<PatchId, Activation*>> ids;
-  for (Activation* live : table_.get_live()) ids.emplace_back(live->id.patch, live);
-  std::ranges::stable_sort(ids, {}, &std::pair<PatchId, Activation*>::first);
-  for (std::size_t rank = 0; rank < ids.size(); ++rank)
-    ids[rank].second->next_worker_index = static_cast<std::uint32_t>(rank * worker_count_ / ids.size());
+  range_starts_.clear();
+  for (std::size_t index = 1; index < worker_count_; ++index) {
+    const std::size_t rank = (index * ids.size() + worker_count_ - 1) / worker_count_;
+    if (rank < ids.size()) range_starts_.push_back(ids[rank]);
+  }
   unassigned_count_ = 0;
+}
+
+void EngineCore::update_worker_index(Activation& activation) const {
+  activation.worker_index =
+      static_cast<std::uint32_t>(std::ranges::upper_bound(range_starts_, activation.id.patch) - range_starts_.begin());
 }
 
 void EngineCore::open_steps(const StepLimits& limits) {

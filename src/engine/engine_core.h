@@ -166,6 +166,8 @@ class EngineCore {
   [[nodiscard]] Duration get_interior_time() const { return Duration(interior_ticks_.load(std::memory_order_relaxed)); }
   /// Gives each worker a range of ids, so that most messages stay in its cache.
   void assign_workers();
+  /// For an activation of which nothing is queued.
+  void update_worker_index(Activation& activation) const;
   void release_activations(const WorkerState& worker, std::vector<ReleasedActivation>& activations);
   void resume_activations(WorkerState& worker, std::size_t queue_index);
   void send_messages(WorkerState& worker, std::span<SentMessage> messages);
@@ -216,7 +218,8 @@ class EngineCore {
   // Changed in safe points.
   StepLimits limits_;
   Step last_move_step_;
-  ResultTable results_;  ///< Those that an activation has awaited.
+  std::vector<PatchId> range_starts_;  ///< Of the workers after the first.
+  ResultTable results_;                ///< Those that an activation has awaited.
   ActivationTable table_;
 
   // Changed by the workers, at most a few times per stage.

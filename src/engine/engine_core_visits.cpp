@@ -94,9 +94,7 @@ void EngineCore::assign_visit(VisitBatch& batch, Activation& activation) {
   activation.list_index = Activation::kNotQueued;
   Visit& visit = batch.add_visit(activation);
   activation.mailbox.take_messages(visit.messages);
-  if (activation.runs_inline) {
-    activation.worker_index = activation.next_worker_index;
-  } else {
+  if (!activation.runs_inline) {
     visit.finished_tasks.swap(activation.finished_tasks);
     activation.measurements.merge_measurements(std::exchange(activation.finished_measurements, {}));
   }
@@ -221,6 +219,7 @@ bool EngineCore::apply_continued_steps(WorkerState& worker, Visit& visit) {
     if (activation.id.step == activation.last_step) return false;
     update_load(worker, activation, *task_time);
     table_.advance_step(activation, activation.token, {}, worker.count_changes);
+    update_worker_index(activation);
   }
 }
 

@@ -55,22 +55,23 @@ double LoadMeter::estimate_running_seconds(TimePoint now) const {
 
 PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
   const SafePoint safe_point = core_.enter_safe_point();
+  const auto weight = static_cast<double>(core_.get_table().get_sample_stride());
   double task_seconds = 0;
   double lendable_seconds = 0;
   // Sums over the lendable tasks, weighted by their seconds.
   double gain_sum = 0;
   double stage_count_sum = 0;
-  for (const Activation* live : core_.get_table().get_live()) {
+  for (const Activation* live : core_.get_table().sample_live()) {
     const Activation& activation = *live;
     if (activation.runs_inline) {
-      task_seconds += activation.load.task_seconds;
+      task_seconds += weight * activation.load.task_seconds;
       continue;
     }
     const PatchCost& cost = activation.cost;
     const CostModel& model = core_.get_workers().get_worker(activation.worker_index).cost_model;
     for (const TaskHistory& task : cost.history) {
       const double seconds = model.estimate_task_seconds(task);
-      const double step_seconds = seconds * task.estimate_run_count();
+      const double step_seconds = weight * seconds * task.estimate_run_count();
       task_seconds += step_seconds;
       if (!costs.is_profitable(seconds, task.transfer_bytes)) continue;
       lendable_seconds += step_seconds;
@@ -92,7 +93,7 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
 StageKey LoadMeter::find_blocked_stage() const {
   const SafePoint safe_point = core_.enter_safe_point();
   StageKey stage = kMaxStageKey;
-  for (const Activation* live : core_.get_table().get_live()) {
+  for (const Activation* live : core_.get_table().sample_live()) {
     const Activation& activation = *live;
     const bool is_gated = activation.phase == Activation::Phase::kGated;
     stage = std::min(stage, make_stage_key(activation.id.step + (is_gated ? 0 : 1), 0));

@@ -9,7 +9,7 @@ namespace {
 std::vector<std::pair<double, std::size_t>> rank_activations(const ActivationTable& table, const LoanCosts& costs,
                                                              const LoanLimits& limits) {
   std::vector<std::pair<double, std::size_t>> heap;
-  for (const Activation* live : table.get_live()) {
+  for (const Activation* live : table.sample_live()) {
     const Activation& activation = *live;
     if (activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0) continue;
     double seconds = 0;
