@@ -72,13 +72,35 @@ before a slow search returns to it. So a loaded part goes to its destinations di
 
 ## Measurements
 
-MEASUREMENTS
+An idle machine with 32 cores, `benchmarks/many_core_suite.py` over TCP, cold start included. Median (range) of 3 alternating runs, in ms per step. All
+variants of a case had equal digests. *Parent* is the commit before the redesign. *Arenas* gave each worker its own malloc arena with huge pages, through a
+throwaway switch with 2 more arenas than the committed code has. *Lock* is the share of the time for which the busiest node lock was held, from a
+throwaway counter.
+
+| case | parent | new engine | and arenas | lock, % |
+|---|---|---|---|---|
+| heat 16^3; 28, 1 and 1 workers, 400 steps, every 100th committed | 15.3 (14.0 to 15.7) | 9.5 (9.5 to 9.6) | 6.4 (5.7 to 6.5) | 60, 40, 28 |
+| `uniform` with tasks of 5 us on those nodes, 100 steps | 30.9 (29.5 to 31.0), 13% in tasks | 18.4 (18.2 to 20.6), 28% in tasks | | 48, 16 |
+| `blob`, 3 nodes of 10 workers | 63.8 (58.4 to 75.5) | 62.1 (61.8 to 70.5) | 53.8 (53.3 to 56.5) | 16, 12, 9 |
+| `uniform`, 20 steps | 130.1 (126.9 to 131.6), 78% in tasks | 126.9 (126.1 to 129.7), 80% in tasks | 122.9 (122.2 to 127.5), 82% in tasks | 18, 10, 8 |
+
+- **The goals are missed.** Heat is 2.4 times as fast as the parent, not 3.3, the lock is held for 28% of the time, not 5%, and tasks of 5 us reach 28%,
+  not 50%. These runs are not the ones of the first table: two nodes of one worker own patches too, so there are remote halos, and the start and the
+  commits are included. Remote halos and records still pass through the node lock. No profile of the idle machine says which of them holds it.
+- **The arenas were the next limit.** With the lock gone, they gain another 1.5x on heat and 1.15x on `blob`, where [buffer-caches.md](buffer-caches.md) had found
+  nothing on a busy machine. They raised the peak from 427 to 491 MiB with 28 workers, and from 209 to 244 MiB with 10. So nodes of up to 32 workers have them.
+  Arenas and huge pages were not measured apart.
+- **`blob` was not limited by the lock.** Its workers are idle for 45% of the time, before and after.
+- In the last figure of `uniform`, its tasks of 0.2 ms also ran within visits. That is not adopted, since such tasks cannot be lent, and its gain is not
+  known apart from that of the arenas.
+- `campaign`, `drift`, `solver`, `edge` and one-worker nodes were not timed on the idle machine.
 
 ## Memory per worker
 
 | part | bound |
 |---|---|
 | stack and task arrays | 0.1 MiB, measured earlier |
+| malloc arena, up to 32 workers | 2.3 to 3.5 MiB, measured above |
 | buffer cache | within the node's bound, as the caches grow with the patches |
 | ledger | due at 256 KiB. At 2 MiB, plus the output of one batch, the worker waits for the node lock and notices congestion. |
 | owners of patches | 0.8 MB, with 28,000 patches or more |

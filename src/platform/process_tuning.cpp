@@ -86,9 +86,11 @@ void retain_freed_memory() {
 }
 
 void tune_node_process(std::size_t worker_count) {
-  constexpr int kMaxArenaCount = 8;
+  constexpr int kMinArenaCount = 8;
+  constexpr int kOtherThreadCount = 4;
   constexpr int kSharedArenaCount = 2;
-  mallopt(M_ARENA_MAX, worker_count > kMaxWorkersWithOwnArenas ? kSharedArenaCount : kMaxArenaCount);
+  const int own_arena_count = std::max(kMinArenaCount, static_cast<int>(worker_count) + kOtherThreadCount);
+  mallopt(M_ARENA_MAX, worker_count > kMaxWorkersWithOwnArenas ? kSharedArenaCount : own_arena_count);
   retain_freed_memory();
   request_huge_pages();
   raise_descriptor_limit();

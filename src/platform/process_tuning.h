@@ -18,9 +18,9 @@ void pin_thread(unsigned processor);
 
 /// Makes the allocator keep freed memory, so that the buffers of each step cause no page faults.
 void retain_freed_memory();
-/// Each malloc arena keeps its own peak of memory and its huge pages. So more workers than this share two arenas with
-/// the other threads. See journal/bugs/engine/memory-per-worker.md.
-inline constexpr std::size_t kMaxWorkersWithOwnArenas = 4;
+/// Each malloc arena keeps its own peak of memory and its huge pages, about 4 MiB. So more workers than this, the most
+/// that a node should have, share two arenas with the other threads. See journal/two-plane-engine.md.
+inline constexpr std::size_t kMaxWorkersWithOwnArenas = 32;
 /// Sets the allocator and the descriptor limit.
 void tune_node_process(std::size_t worker_count = 1);
 /// After tune_node_process: asks for transparent huge pages for the next 56 MiB of the calling thread's heap.
