@@ -67,6 +67,11 @@ progress, and took with them the last partial sums of a reduction. The worker th
 forwarded the sums. "A ledger had progress" is now a flag of the `Engine`, not of the call. The simulator cannot find this kind, as it runs each
 worker's bookkeeping and report without interruption. `tests/test_sanitized_cluster.py` has runs with 128 workers for it.
 
+**An older task behind a hung one.** `test_endless_task_is_named_lowers_the_rate_and_does_not_block_the_exit` failed in 1 of 15 runs on a loaded machine, and in
+none of 15 before the redesign: step 3 did not commit while a task of step 4 hung. A task of the ready queue preceded light patches only once a batch of a later step
+had *run*, so one such batch could overtake it. Now starting a light patch's step is enough. The test then passed 36 of 36 times, which does not prove that
+this was the only cause: independent light patches can still be in different steps within one batch.
+
 **Backlogs.** A stage's search for its early messages takes at most 4,096 lookups per callback. Slicing alone could livelock: a loaded part leaves the cache
 before a slow search returns to it. So a loaded part goes to its destinations directly.
 

@@ -77,6 +77,7 @@ void EngineCore::start_step(WorkerState& worker, Activation& activation) {
   const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * worker_count_;
   const bool is_audited = std::exchange(activation.needs_ready_queue, false) || !allows_inline_tasks_;
   activation.runs_inline = activation.runs_inline && has_enough_patches && !is_audited;
+  if (activation.runs_inline) worker.newest_light_step = std::max(worker.newest_light_step, activation.id.step);
   update_worker_index(activation);
   activation.phase = Activation::Phase::kQueued;
   erase_all(activation.tasks);

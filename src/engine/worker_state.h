@@ -48,7 +48,7 @@ struct alignas(2 * kCacheLineBytes) WorkerState {
   CostModel cost_model;
   LoanThreshold loan_threshold;
   OwnerCache owner_cache;
-  Step newest_light_step;  ///< Of its last batch of compute visits.
+  Step newest_light_step;  ///< Of its last batch of compute visits, or of a light patch that it has started since.
 
   // Only for its own thread.
   std::size_t new_job_count = 0;  ///< The visits and tasks that it has queued, and woken nobody for.
