@@ -46,6 +46,7 @@ Two other goals are missed:
 - `strong_scaled.toml` should spend 80% in tasks on 1,024 nodes of 32 workers with 50 Gbit/s. On 128 such nodes, which take 15 GB, it spends 15% over 6 steps. A node sends 45 MB a step for 17 ms of tasks,
   and the model charges all those bytes to one event loop, which is 73% busy, two thirds of that with copies. The model needs a thread per data link, and a disk as fast as memory, before it can answer this.
 
-`blob` and `edge` were not measured on 2,000 nodes.
+`blob` with 4 unrefined patches of 16 x 16 cells per node and tasks of 100 us takes 91 ms a step on 64 nodes, 62 on 256 and 77 on 2,000, over its first 3 steps. That includes
+the day's changes to the solvers, and the iteration counts differ with the mesh. The former build was not run on these inputs, and `edge` was not measured.
 
 `tests/test_cluster_growth.py` compares the busiest node of 520 and 2,080 simulated nodes.
