@@ -68,16 +68,20 @@ ThreadSanitizer reported. It now applies only to a task that has the whole patch
 
 ## Against AMReX
 
-Seconds on 16 cores, in 3 alternating runs at high priority, while the machine had a load of 130 to 200. Nudge ran as 4 nodes of 4 workers and committed every
-100th step to RAM, and its times include the start. "Now" also has the changes to the engine and to storage of the same day. AMReX 27.01 ran as 16 ranks,
+Seconds on 16 cores, in 3 alternating runs at high priority, while the machine had a load of 90 to 200. Nudge ran as 4 nodes of 4 workers and committed every
+100th step to RAM, and its times include the start. For heat, "now" also has that day's changes to the engine; for Euler it does not. AMReX 27.01 ran as 16 ranks,
 and its large boxes are timed without the start.
 
 | | d32fc89 | now | AMReX, equal patches | AMReX, large boxes | ratios of the medians |
 |---|---|---|---|---|---|
 | heat 32^3, 300 steps | 1.59, 1.34, 1.34 | 1.82, 1.72, 1.60 | 2.25, 2.03, 2.12 | 1.71, 1.57, 1.79 | 1.2x, 1.0x |
 | heat 16^3, 200 steps | 2.00, 1.90, 1.88 | 1.69, 1.70, 1.65 | 2.17, 2.08, 2.34 | | 1.3x |
-| Euler 32^3, 40 steps | 2.17, 2.07, 2.22 | 2.07, 1.87, 2.05 | 2.53, 2.71, 2.59 | 1.71, 1.74, 1.68 | 1.3x, 0.8x |
-| refined Euler, 24 steps | 3.19, 3.31, 3.47 | 2.42, 2.41, 2.33 | 4.67, 4.55, 4.79 | | 1.9x |
+| Euler 32^3, 40 steps | 2.14, 1.77, 1.90 | 2.00, 1.85, 1.85 | 2.71, 2.50, 2.35 | 1.74, 1.75, 1.69 | 1.35x, 0.9x |
+| refined Euler, 24 steps | 3.13, 3.02, 3.36 | 2.28, 2.20, 2.61 | 4.47, 4.38, 4.42 | | 1.9x |
+
+An earlier series of Euler had the engine's changes, but by mistake a library built with `-O1`: 2.07, 1.87 and 2.05, and refined 2.42, 2.41 and 2.33.
+`edge` in the many-core suite took 177, 171 and 169 ms a step against 265, 268 and 276 for d32fc89. That is 1.6x, with the solvers' changes, and without the engine's. Its
+workers are in tasks for 22% of the time and idle for 32%, so faster kernels alone cannot reach 2.4x.
 
 The targets of 2x and 1.2x are missed. Heat 32^3 was slower than d32fc89 in this series, with 27% idle against 14 to 19%. In the next series it took 1.80, 1.32
 and 1.38, against 1.57, 1.47 and 1.53 before the day's changes, and 1.34, 1.44 and 1.48 with the mesh library's alone. The cause of the slow runs is unknown.
