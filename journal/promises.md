@@ -69,6 +69,33 @@ and that 2 lost logs of 3 or 4 need `recover`.
 
 ## Audits
 
-| commit | state | what ran | result |
-|---|---|---|---|
-| `56704e12` | Before the changes to the engine and the commit pipeline | history from seed 71000, cluster from 1000 and 5000, campaign from 71,000,000, 6 Slurm histories | Nothing failed. |
+All ran on one shared machine of 32 cores, at load averages of 20 to 220, with data directories in RAM. Builds from
+`4f8544e3` on are at `-O1`. No audit saw a wrong digest or byte, a gap, a lost step or a wrong task total.
+
+| commits | new in them | history, runs (seeds) | cluster, runs | campaign, seeds | others |
+|---|---|---|---|---|---|
+| `56704e12` | | 12 (71000-71011) | 118, and 178 under ThreadSanitizer | 2,000 | 700 programs, 6 Slurm histories |
+| `09e59805` to `47455f91` | Spread replay, loans per group, solver caches, ghost selections | 32 (71012-71043) | 339 | 4,400, of which 1 failed | 2,100 programs; 750 simulations of up to 700 nodes |
+| `a7458754`, `7e61da15` | The commit pipeline, particles | 36 (71044-71067, and 72000-72011 with large steps), of which 1 was flagged | 243 | 1,400 | 490 programs; 900 particle programs that check their trajectories and deposits |
+| `4f8544e3` | The engine without the node lock | 4 (71068-71071) | 63, and 8 under ThreadSanitizer, of which 5 failed | | |
+| `971e3b22`, `3e7dcea4` | Recomputation, racks, restarts, mirrored reductions | 12 (71072-71083) | 151, and 6 under ThreadSanitizer | 560 | 11 runs that lost 5 or 6 of 9 nodes for good, most with a second fault; 8 Slurm histories |
+
+The campaign's seeds begin at 71,000,000, and for the last row at 73,000,000. They rotate through all its modes.
+
+The history check draws from kills, pauses, partitions, one-way and flapping links, slow links and processors, full,
+failing and hung disks and mounts, empty and restored disks, additions, drains, stops, `prune` and crashes of all nodes.
+
+| finding | how it showed | state |
+|---|---|---|
+| `min_failure_domains` was 3 in a cluster of one domain, while all disks were full or failing. `56704e12` had it too. | `fault_campaign --archive --replay 71004062` | Fixed. |
+| A Krylov solve that wall values drive failed the run. Laplace's equation failed in step 2, because its tolerance was relative to a first residual that was already near rounding. | A comparison with the elliptic solve | Fixed. |
+| The check for unwritten values read cells that another interior task was writing. | The 5 failures under ThreadSanitizer | Fixed in `65877e81`. |
+| A test's limit grew by a third, when it began to measure bytes instead of base64 characters. | Reading the changed tests | Restored. |
+| A node whose own disk fails during a stop exits with 1 instead of 75, and says that the archive lacks steps. The other nodes had archived the last acknowledged one. | History seed 71067 | Open. Nothing is lost, and the node cannot know more. |
+| After a freeze of 10 s in 30 s, the dashboard's chart shows about 15% of recovery and its legend 11.5%. | By hand | Open. The lost time and the other figures were right. |
+
+Two suspicions were wrong. NetCDF exports seemed to differ from an independent resampling, whose axes were transposed.
+And `wall_offset` differed from the equivalent wall function on refined meshes, but by an amount that mostly fell with
+the square of the cell size; the test's field had probably been averaged by a coarsening.
+
+Not covered: separate machines, and power loss outside the simulator.
