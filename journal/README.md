@@ -17,7 +17,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [visits](visits.md): one path for short and long tasks.
 - [shards](shards.md): the design that visits replaced.
 - [many-workers](many-workers.md): nodes with many workers on a slow network.
-- [two-plane-engine](two-plane-engine.md): a design, mostly not built, that takes per-patch work off the node lock.
+- [two-plane-engine](two-plane-engine.md): queues and ledgers per worker, and safe points, in place of the node lock.
 - [buffer-caches](buffer-caches.md): caches that grow with the patches, against more arenas and three allocator libraries.
 - [long-chains](long-chains.md): which chains of tasks start before the probes.
 - [solver-rounds](solver-rounds.md): hundreds of short rounds in one step.
@@ -30,7 +30,9 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 
 - [tile-placement](tile-placement.md): placing and moving tiles.
 - [tile-table](tile-table.md): the table of owners, and recovery on it.
+- [worker-shares](worker-shares.md): placement by worker count.
 - [loans](loans.md): lending tasks within a step.
+- [group-plans](group-plans.md): planning loans per group of 256 nodes.
 - [early-requests](early-requests.md): asking for work before it runs out.
 - [idle-owner-loans](idle-owner-loans.md): no loan of a task that an idle worker would start at once.
 - [loan-price](loan-price.md): what a loan costs a slow node.
@@ -47,12 +49,15 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 
 - [transport](transport.md): one TCP connection with priority lanes.
 - [shared-memory](shared-memory.md): links between the nodes of one host.
+- [link-threads](link-threads.md): threads and connections for the copies.
 - [rerouting](rerouting.md): relaying around broken links.
 - [slow-links](slow-links.md): late transfers between separate machines.
 - [message-counts](message-counts.md): sending fewer messages per step.
 - [route-compression](route-compression.md): compressing halos and moved patches.
 - [id-lookup](id-lookup.md): checking spawned ids at the owners of their tiles.
 - [tree-aggregator](tree-aggregator.md): one mechanism for all reports up the tree.
+- [reduction-latency](reduction-latency.md): radix, mirrors and recursive doubling.
+- [growing-callbacks](growing-callbacks.md): what still grew with the cluster on the root.
 
 ## Membership and recovery
 
@@ -65,7 +70,11 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [restart-rule](restart-rule.md): which disks suffice for that restart.
 - [recovery](recovery.md): one protocol for start, resume and failure.
 - [suspect-calls](suspect-calls.md): naming a fatal task without slowing the others.
-- [recovery-plan](recovery-plan.md): a design, not built, for recovery on many nodes.
+- [recovery-plan](recovery-plan.md): the plan for recovery on many nodes, and what is left of it.
+- [spread-replay](spread-replay.md): dealing a lost node's work to many nodes.
+- [recomputation](recomputation.md): continuing after the loss of all copies of a record.
+- [racks](racks.md): nested failure domains.
+- [unattended-nodes](unattended-nodes.md): restarting dead nodes, and leaving a pause.
 - [control-robustness](control-robustness.md): four gaps in the control plane's fault model.
 - [membership-structure](membership-structure.md): injectable timeouts and the phases of shutdown.
 
@@ -75,6 +84,8 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [storage-write-path](storage-write-path.md): the CPU cost of storing every step.
 - [replication-timing](replication-timing.md): when a step's copies are sent.
 - [commit-pipeline](commit-pipeline.md): the roofline of a commit, and a design that overlaps it with the next step.
+- [disk-queues](disk-queues.md): several disk queues, and prompt deletion.
+- [diskless-hosts](diskless-hosts.md): data directories in RAM.
 - [compression](compression.md): compressing the copies.
 - [chunk-identity](chunk-identity.md): why an equal hash does not count as equal bytes.
 - [repair-speed](repair-speed.md): repair that uses the whole cluster.
@@ -82,6 +93,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [lost-patches](lost-patches.md): naming the patches of a lost segment.
 - [archive-confirmation](archive-confirmation.md): reading a step back before deleting its copies.
 - [one-archive-writer](one-archive-writer.md): the same writer for running and stopped nodes.
+- [archive-shares](archive-shares.md): one reader per archived part.
 - [stored-settings](stored-settings.md): settings that belong to the run, and `prune`.
 
 ## Campaigns and clients
@@ -107,11 +119,18 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [mesh-prolongation](mesh-prolongation.md): prolongation by the sender.
 - [mesh-geometry](mesh-geometry.md): anisotropic patches, connections and boundary kernels.
 - [mesh-data-path](mesh-data-path.md): where the time goes in real kernels.
+- [mesh-staging](mesh-staging.md): three ways to give a kernel its ghost cells.
+- [cell-tables](cell-tables.md): slopes once per cell, and a second copy of kernels for AVX2.
+- [field-rules](field-rules.md): chosen corners, labels, and several updates in a subcycle.
+- [patch-data](patch-data.md): one interface for all that a patch stores.
+- [particles](particles.md): moving, splitting and depositing particles.
 - [index-checks](index-checks.md): index checks in every build.
 - [multigrid](multigrid.md): the elliptic solver, and operations along axes.
 - [line-pivoting](line-pivoting.md): tridiagonal lines that are not diagonally dominant.
 - [solved-components](solved-components.md): keeping relations between components that are solved one by one.
-- [solver-speed](solver-speed.md): where the solvers' time goes, faster plasma examples, and a design that is mostly not built.
+- [solver-speed](solver-speed.md): kept setups, a predicted guess, and faster lines and planes.
+- [coarse-grid](coarse-grid.md): the serial parts of a solve, and two distributed designs that lost.
+- [implicit-steps](implicit-steps.md): Krylov solves and error-controlled implicit steps.
 - [plotfile-readers](plotfile-readers.md): plotfiles that all readers read alike.
 - [edge-example](edge-example.md): the design of the edge turbulence example.
 
@@ -122,6 +141,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [stencil-application](stencil-application.md): a synthetic application that exposes errors.
 - [mpi-peers](mpi-peers.md): a fair MPI code to compare with.
 - [simulator-calibration](simulator-calibration.md): fitting the simulator to real machines.
+- [measured-costs](measured-costs.md): simulating with the task times of a real run.
 - [simulator-scale](simulator-scale.md): 2,000 nodes in one process.
 - [simulated-comparison](simulated-comparison.md): the policies at scale, simulated.
 - [scaling-prediction](scaling-prediction.md): a prediction for 1,000 machines, and the result.
@@ -133,6 +153,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [random-feature-tests](random-feature-tests.md): random combinations of mesh features and solvers.
 - [planted-faults](planted-faults.md): proving that the tests can fail.
 - [promise-audit](promise-audit.md): checking the guarantees on real processes.
+- [promises](promises.md): the list of promises, and their audits.
 - [loosened-tests](loosened-tests.md): a review of tests that changed with the balancer.
 - [command-line-review](command-line-review.md): using the commands from the manual alone.
 - [porting-from-the-manual](porting-from-the-manual.md): writing a program from the manual alone.
