@@ -92,7 +92,8 @@ def test_tasks_use_the_advertised_network_and_their_own_cores(four_hosts: SlurmC
     wrapper.chmod(0o755)
     nodes = start_campaign(four_hosts, tmp_path, wrapper, "--nodes=4", "--ntasks-per-node=2")
     assert [node["address"].partition(":")[0] for node in nodes] == [f"10.214.0.{rank // 2 + 1}" for rank in range(8)]
-    first_cores, second_cores = (os.sched_getaffinity(int((tmp_path / f"pid{rank}").read_text())) for rank in (0, 1))
+    first_cores, second_cores = (os.sched_getaffinity(find_watched_pid(int((tmp_path / f"pid{rank}").read_text())))
+                                 for rank in (0, 1))
     assert first_cores.isdisjoint(second_cores)
 
 

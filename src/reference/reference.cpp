@@ -18,8 +18,8 @@ namespace {
 struct ReferencePatch {
   PatchExecution execution;
   std::optional<StepEnd> step_end;
-  Token token;  ///< At the start of the step.
-  std::vector<PatchMessage> inbox;  ///< Not offered to any stage yet.
+  Token token;                                                                 ///< At the start of the step.
+  std::vector<PatchMessage> inbox;                                             ///< Not offered to any stage yet.
   std::multimap<std::pair<PatchId, MessageTag>, PatchMessage> early_messages;  ///< By source and tag.
   TaskOutputs outputs;
   AppliedWork work;
