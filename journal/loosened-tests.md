@@ -24,7 +24,7 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 | The task count of a line solve | It has one more task per line of patches. | Still an exact count. |
 | The manufactured solution of `edge` | It gained shear, and its waves vanish at the walls. | The limits are unchanged, and the shear terms are new. It no longer checks a wall value that varies along the toroidal axis. |
 | `RouteBatcherTest` | It also runs with an open reduction. | The former case is unchanged. |
-| `MovesFewerLargePatchesOverASlowerLink` | 60 steps became 120. | The comparison is as strict. With 60 steps neither link moves a patch, since moves are now estimated to cost more. |
+| `MovesFewerLargePatchesOverASlowerLink` | 60 steps became 120, and later 240. | The comparison is as strict. With 60 steps neither link moves a patch, since moves are now estimated to cost more. At 120 the move was at break-even: its best estimated profit was -0.8 ms at a cost of 45 ms, so any change of the timing decided the test. Retrying at the step of the peak profit did not help. |
 | `FullArchiveLosesNoStep` | The archive shrank from 300 to 10 kB. | Right: compressed steps are smaller, and the test asserts that none fits. |
 | `LinkThatDelaysHeartbeats...` | It waits for the usual adaptation time instead of 90 s, and then measures 600 steps instead of 40. | The window starts earlier, but its length dilutes a slow start. The limit now applies to the first 40 steps too. |
 | `InconsistentOverridesFailTheRun` | Its tasks are now unequal, so that it starts with a lattice. A compact start reports no error. | Harmless: `get_tile_patches` finds the initial patches only under a lattice. Recovery clamps its range around the patch, so later it affects only the balance. |

@@ -133,6 +133,14 @@ class Campaign:
         last_step = len(self.acknowledged_lines) * self.commit_interval
         return all(int(count) >= 3 for step, count in counts if int(step) <= last_step)
 
+    def identify_backup(self, restored: Path, directories: list[Path]) -> None:
+        """A damaged backup without a key is refused if it shares no segment with the run. The remedy is to copy one."""
+        segment_names = {path.name for path in restored.glob("*.segment")}
+        others = [directory for directory in directories if directory != restored]
+        if any(restored.glob("run-*.key")) or any((other / name).exists() for other in others for name in segment_names):
+            return
+        shutil.copy(next(key for other in others for key in other.glob("run-*.key")), restored)
+
     def damage_two_disks(self) -> None:
         """A backup is an older state of a directory, from the end of an earlier invocation."""
         directories = sorted(path for path in self.directory.glob("n*") if not (path / "drained").exists())
@@ -148,6 +156,7 @@ class Campaign:
             shutil.rmtree(directory)
             if kind == "restore":
                 shutil.copytree(backup, directory)
+                self.identify_backup(directory, directories)
         for directory in directories:
             if directory.exists() and not (self.root / f"backup-{directory.name}").exists():
                 shutil.copytree(directory, self.root / f"backup-{directory.name}")

@@ -119,7 +119,8 @@ TEST(PolicyTest, MovesLargePatchesOnceUnderALastingImbalance) {
 }
 
 TEST(PolicyTest, MovesFewerLargePatchesOverASlowerLink) {
-  SimulationOptions options = make_options("tiles", 4, 120);
+  // On the fast link a move takes 45 ms, and gains 0.4 to 1.2 ms per step for at most half of the steps.
+  SimulationOptions options = make_options("tiles", 4, 240);
   const RunTotals fast_totals = simulate(format_large_patch_workload(0), options);
   options.cluster.simulator.profile.link_bytes_per_second = 50e6;
   const RunTotals slow_totals = simulate(format_large_patch_workload(0), options);
