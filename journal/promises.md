@@ -99,3 +99,12 @@ And `wall_offset` differed from the equivalent wall function on refined meshes, 
 the square of the cell size; the test's field had probably been averaged by a coarsening.
 
 Not covered: separate machines, and power loss outside the simulator.
+
+## The audit of ac7359d1
+
+It lost no step, and found no wrong digest, gap or task total. These passed: 126 real clusters of 1 to 33 workers over TCP and shared memory, 30 more under
+ThreadSanitizer, 15 losses of 5 or 6 of 9 nodes, 1,120 simulated campaigns, and 245 random mesh programs against 56704e1. Of 29 recorded histories, one failed:
+
+- **Open: a pause after two disk losses.** With seed 75008, losing 2 of 5 disks paused the run until `recover`. The log had only 4 voters, although `status` showed
+  5 healthy members. Two disks had been full 3 s earlier, and the fifth node had just joined. An unconfirmed guess is that a slow voter is avoided for 30 s. Without the
+  full disks, 4 of 4 tries continued, on the old build too. It has no test yet, and it is not known whether it is new.

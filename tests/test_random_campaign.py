@@ -134,12 +134,14 @@ class Campaign:
         return all(int(count) >= 3 for step, count in counts if int(step) <= last_step)
 
     def identify_backup(self, restored: Path, directories: list[Path]) -> None:
-        """A damaged backup without a key is refused if it shares no segment with the run. The remedy is to copy one."""
-        segment_names = {path.name for path in restored.glob("*.segment")}
+        """A backup without a key, a readable log and a segment of the others is refused, until it gets a key."""
         others = [directory for directory in directories if directory != restored]
-        if any(restored.glob("run-*.key")) or any((other / name).exists() for other in others for name in segment_names):
+        shares_segment = any((other / path.name).exists() for other in others for path in restored.glob("*.segment"))
+        if shares_segment or any(restored.glob("run-*.key")) or not any(restored.glob("*.segment")):
             return
-        shutil.copy(next(key for other in others for key in other.glob("run-*.key")), restored)
+        status = self.processes.start_nudge("status", "--data-dir", restored)
+        if status.process.wait() != 0:
+            shutil.copy(next(key for other in others for key in other.glob("run-*.key")), restored)
 
     def damage_two_disks(self) -> None:
         """A backup is an older state of a directory, from the end of an earlier invocation."""
