@@ -25,8 +25,8 @@ Every patch keeps the small matrices, 16 KB at a restart length of 30, so no sca
 | The same, with the last vector's products in the next sum (chosen) | 1 | It takes twice as many inner products. |
 
 The Arnoldi relation holds whatever norm is used, so a wrong norm only spoils the projections, and those use the measured
-Gram matrix. Below a remainder of 1e-7 the cycle ends, and the next starts from the true residual. These options were
-compared by analysis, not by runs.
+Gram matrix. Below a remainder of 1e-7, Pythagoras gives only a bound. If that does not reach the tolerance, a second
+sum orthogonalizes the remainder again. The options in the table were compared by analysis, not by runs.
 
 The basis lies in blocks of 2, 2, 4, 8 ... vectors, which are created when they are reached. One block of full size
 would clear 60 vectors for a solve that needs 6.
@@ -53,10 +53,25 @@ stage times and ends with its weights, (1 - 1/(4 g), 1/(4 g), 0) for g = 1 - 1/s
 
 ## Results
 
-Robertson's reactions at a tolerance of 1e-6 reach t = 40 in 237 steps, within 3e-5 of the published values, and 4e5
-in 651. Beyond that Newton's method fails at the steps that the error allows: the decade up to 4e8 takes 3,001 steps and
-1,525 rejections, and 1e11 is out of reach. Two guesses were wrong. A perturbation of 2e-8 in place of 1e-6 gave 3,019
-steps, and judging divergence by the updates changed nothing. The cause is not established.
+Robertson's reactions at a tolerance of 1e-6 reach t = 1e11, within 1e-3 of the reference solution of the
+[Bari test set](http://www.dm.uniba.it/~testset/) (Mazzia and Magherini, `rober.f`). The test's values at 40 and 4e5 agree
+with SUNDIALS' `cvRoberts_dns.out` to its own error of 3e-4, and with SciPy's Radau at 1e-11 to all their digits.
+
+The first version stalled beyond t = 4e6. Two guesses were wrong: a smaller perturbation and a test of the updates
+changed nothing. A NumPy model of the method then separated the causes:
+
+| linear solver of the model | t reached | steps | failed Newton iterations |
+|---|---|---|---|
+| As first built | 4e8 | 5,000 | 2,193 |
+| With the exact Jacobian in place of differences | 4e8 | 5,000 | 2,202 |
+| With a tighter linear tolerance | 4e8 | 5,000 | 2,201 |
+| Always orthogonalizing twice, with the exact Jacobian | 1e11 | 1,395 | 4 |
+| **Orthogonalizing twice where the norm cancels** | 1e11 | 1,395 | 4 |
+| A direct solve | 1e11 | 1,396 | 4 |
+
+The cause was the bound of 1e-7 on the remainder. It entered the Hessenberg matrix as if it were the remainder. With a
+condition number above 1e7 it exceeded the true diagonal, and damped the update of the slow component to nothing. Each
+restart did the same.
 
 In `examples/implicit` on 10 patches of 32^2 cells, the step grows to 0.4, which is 1e5 explicit steps, with about 7
 Newton and 60 Krylov iterations.

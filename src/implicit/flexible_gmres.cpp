@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <tuple>
 
 namespace nudge::mesh {
 namespace {
@@ -48,53 +49,71 @@ std::vector<double> FlexibleGmres::compute_products() const {
   return products;
 }
 
-bool FlexibleGmres::complete_iteration(std::span<const double> products) {
+std::vector<double> FlexibleGmres::compute_projection(std::span<const double> products) const {
   const std::size_t last = progress_.column_count;
-  if (!std::ranges::all_of(products, [](double product) { return std::isfinite(product); })) {
-    progress_.residual_norm = std::numeric_limits<double>::quiet_NaN();
-    return false;
-  }
-  // The direction is in the null space of the operator, and adds nothing.
-  if (products[0] == 0) return false;
   for (std::size_t index = 0; index <= last; ++index) get_gram_row(last)[index] = products[2 + 2 * index];
   // The Gram matrix is nearly diagonal, so one Jacobi step solves for the projection.
-  std::vector<double> estimates(last + 1);
+  std::vector<double> estimates(last + 1), projection(last + 1);
   for (std::size_t row = 0; row <= last; ++row) estimates[row] = products[1 + 2 * row] / get_gram_row(row)[row];
-  double* column = get_column(last);
-  double squared_remainder = products[0];
   for (std::size_t row = 0; row <= last; ++row) {
     double product = products[1 + 2 * row];
     for (std::size_t other = 0; other < row; ++other) product -= get_gram_row(row)[other] * estimates[other];
     for (std::size_t other = row + 1; other <= last; ++other) product -= get_gram_row(other)[row] * estimates[other];
-    column[row] = product / get_gram_row(row)[row];
-    squared_remainder -= column[row] * products[1 + 2 * row];
+    projection[row] = product / get_gram_row(row)[row];
   }
+  return projection;
+}
+
+void FlexibleGmres::subtract_projection(std::span<const double> projection, double factor) const {
+  const std::span<double> image = get_image();
+  for (std::size_t row = 0; row < projection.size(); ++row)
+    add_multiple(-projection[row], get_vector(row, false), image.data());
+  for (double& value : image) value *= factor;
+}
+
+GmresAction FlexibleGmres::complete_iteration(std::span<const double> products) {
+  const std::size_t last = progress_.column_count;
+  if (!std::ranges::all_of(products, [](double product) { return std::isfinite(product); })) {
+    progress_.residual_norm = std::numeric_limits<double>::quiet_NaN();
+    return GmresAction::kEndCycle;
+  }
+  const std::vector<double> projection = compute_projection(products);
+  double squared_remainder = products[0];
+  for (std::size_t row = 0; row <= last; ++row) squared_remainder -= projection[row] * products[1 + 2 * row];
   const double min_remainder = kMinRemainder * std::sqrt(products[0]);
   const double remainder = std::max(std::sqrt(std::max(squared_remainder, 0.0)), min_remainder);
-  std::copy_n(column, last + 1, estimates.begin());
 
+  std::vector<double> rotated_projection = projection;
   for (std::size_t row = 0; row < last; ++row) {
-    const double upper =
-        std::exchange(column[row], get_cosines()[row] * column[row] + get_sines()[row] * column[row + 1]);
-    column[row + 1] = get_cosines()[row] * column[row + 1] - get_sines()[row] * upper;
+    double &upper = rotated_projection[row], &lower = rotated_projection[row + 1];
+    std::tie(upper, lower) = std::pair(get_cosines()[row] * upper + get_sines()[row] * lower,
+                                       get_cosines()[row] * lower - get_sines()[row] * upper);
   }
+  double* column = get_column(last);
+  const bool is_second_pass = std::exchange(progress_.is_reorthogonalizing, 0) != 0;
+  if (is_second_pass) add_multiple(1, {column, last + 1}, rotated_projection.data());
+  std::ranges::copy(rotated_projection, column);
   const double diagonal = std::hypot(column[last], remainder);
+  // The direction is in the null space of the operator, and adds nothing.
+  if (diagonal == 0) return GmresAction::kEndCycle;
+  double* rotated = get_rotated_residual();
+  const bool has_converged = std::abs(remainder / diagonal * rotated[last]) <= progress_.target_norm;
+  // The bound on the remainder would damp the directions that an ill-conditioned operator shrinks.
+  if (remainder == min_remainder && !has_converged && !is_second_pass) {
+    subtract_projection(projection, 1);
+    progress_.is_reorthogonalizing = 1;
+    return GmresAction::kReorthogonalize;
+  }
+
   get_cosines()[last] = std::exchange(column[last], diagonal) / diagonal;
   get_sines()[last] = remainder / diagonal;
-  double* rotated = get_rotated_residual();
   rotated[last + 1] = -get_sines()[last] * rotated[last];
   rotated[last] *= get_cosines()[last];
   progress_.residual_norm = std::abs(rotated[last + 1]);
-
-  const bool continues =
-      progress_.residual_norm > progress_.target_norm && remainder > min_remainder && last + 1 < shape_.restart_length;
-  if (continues) {
-    const std::span<double> image = get_image();
-    for (std::size_t row = 0; row <= last; ++row) add_multiple(-estimates[row], get_vector(row, false), image.data());
-    for (const double factor = 1 / remainder; double& value : image) value *= factor;
-  }
+  const bool continues = !has_converged && remainder > min_remainder && last + 1 < shape_.restart_length;
+  if (continues) subtract_projection(projection, 1 / remainder);
   ++progress_.column_count;
-  return continues;
+  return continues ? GmresAction::kIterate : GmresAction::kEndCycle;
 }
 
 void FlexibleGmres::compute_update(std::span<double> update) const {

@@ -2,7 +2,7 @@
 //
 // Every patch holds the same small matrices. A new vector is normalized with a norm that follows from the inner
 // products by Pythagoras. The next sum then includes that vector's products with the basis, so that later projections
-// allow for its errors.
+// allow for its errors. Where that norm cancels completely, a second sum orthogonalizes the vector again.
 #pragma once
 
 #include <array>
@@ -31,6 +31,13 @@ struct GmresProgress {
   std::uint64_t column_count = 0;  ///< The iterations completed in this cycle.
   double residual_norm = 0;
   double target_norm = 0;
+  std::uint64_t is_reorthogonalizing = 0;
+};
+
+enum class GmresAction : std::uint8_t {
+  kIterate,
+  kReorthogonalize,  ///< The same iteration needs the products of its changed image.
+  kEndCycle,
 };
 
 class FlexibleGmres {
@@ -47,12 +54,16 @@ class FlexibleGmres {
   [[nodiscard]] std::span<double> get_image() const { return get_vector(progress_.column_count + 1, false); }
   /// This patch's terms of the iteration's global sum.
   [[nodiscard]] std::vector<double> compute_products() const;
-  /// Returns false if the cycle has ended. The residual_norm is then NaN if any product was not finite.
-  [[nodiscard]] bool complete_iteration(std::span<const double> products);
+  /// If any product is not finite, the cycle ends with a residual_norm of NaN.
+  [[nodiscard]] GmresAction complete_iteration(std::span<const double> products);
   /// Sets `update` to the combination of the directions that minimizes the residual.
   void compute_update(std::span<double> update) const;
 
  private:
+  /// The coefficients of the image in the basis. Stores the newest vector's row of the Gram matrix.
+  [[nodiscard]] std::vector<double> compute_projection(std::span<const double> products) const;
+  /// Subtracts that combination from the image, and multiplies the remainder by `factor`.
+  void subtract_projection(std::span<const double> projection, double factor) const;
   [[nodiscard]] std::span<double> get_vector(std::size_t index, bool is_direction) const;
   [[nodiscard]] double* get_row(std::size_t row) const { return &matrices_[row * (shape_.restart_length + 1)]; }
   /// A column of the Hessenberg matrix, after the rotations.

@@ -167,14 +167,17 @@ auto create_constant(double value) {
   return [=](const GlobalState&) { return value; };
 }
 
-/// The values are those that Hairer and Wanner and the cvRoberts example of SUNDIALS give for this problem.
+/// The values at 1e11 are those of problem ROBER in the Test Set for IVP Solvers of the University of Bari, by Mazzia
+/// and Magherini. The others agree with the output of SUNDIALS' example cvRoberts_dns within its error of 3e-4.
 TEST(ImplicitStep, SolvesRobertsonsReactions) {
   const auto get_rates = [](double, const CellEquations::Values& y) {
     const double decay = 0.04 * y[0] - 1e4 * y[1] * y[2], pairing = 3e7 * y[1] * y[1];
     return CellEquations::Values{-decay, decay - pairing, pairing};
   };
   for (const auto& [duration, expected] : std::map<double, CellEquations::Values>{
-           {40, {0.7158270687, 9.185534765e-6, 0.2841637457}}, {4e5, {4.938e-3, 1.985e-8, 0.9951}}}) {
+           {40, {0.7158270687, 9.185534765e-6, 0.2841637457}},
+           {4e5, {4.938e-3, 1.985e-8, 0.9951}},
+           {1e11, {0.2083340149701255e-7, 0.8333360770334713e-13, 0.9999999791665050}}}) {
     const CellEquations equations({1, 0, 0}, 1.0, get_rates, {},
                                   {.relative_tolerance = 1e-6,
                                    .absolute_tolerance = {1e-13, 1e-18, 1e-8},

@@ -146,7 +146,7 @@ class RequestOperation : public LoopOperation {
 
  private:
   [[nodiscard]] int get_target(Request request) const {
-    if (request == Request::kMeasure) return index;
+    if (request == Request::kMeasure || request == Request::kReorthogonalize) return index;
     if (request == Request::kFinish) return loop->finish_operation;
     const auto& map = request == Request::kIterate ? loop->preconditioner : loop->explicit_map;
     return (map && request != Request::kApplyOperator ? *map : loop->implicit_map).first_operation;
@@ -217,10 +217,11 @@ class AdvanceIteration final : public RequestOperation {
 
   void run_task(const PatchStage& stage, TaskContext& task) const override {
     Workspace workspace = loop->open_workspace(task);
-    const bool is_iteration = workspace.control.request == Request::kIterate;
+    const Request request = workspace.control.request;
+    const bool is_iteration = request == Request::kIterate || request == Request::kReorthogonalize;
     if (task.get_argument() == kContribute) {
       const auto values = view_as<double>(task.read_block(get_current_block(accesses.read_fields.front())));
-      if (is_iteration) compute_image(workspace, values);
+      if (request == Request::kIterate) compute_image(workspace, values);
       return task.contribute(
           get_private_reduction_key(stage).round,
           is_iteration ? workspace.gmres.compute_products() : loop->method->measure_values(workspace, values));
@@ -243,8 +244,10 @@ class AdvanceIteration final : public RequestOperation {
   }
 
   [[nodiscard]] Request complete_iteration(Workspace& workspace, std::span<const double> sums) const {
+    const GmresAction action = workspace.gmres.complete_iteration(sums);
+    if (action == GmresAction::kReorthogonalize) return Request::kReorthogonalize;
     ++workspace.control.krylov_iteration_count;
-    if (workspace.gmres.complete_iteration(sums)) return Request::kIterate;
+    if (action == GmresAction::kIterate) return Request::kIterate;
     workspace.gmres.compute_update(workspace.get_vector(kUpdateVector));
     return loop->method->apply_update(workspace);
   }

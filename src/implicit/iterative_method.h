@@ -14,7 +14,8 @@ enum class Request : std::uint64_t {
   kApplyOperator,  ///< To the iterate, and then measure.
   kApplyExplicit,  ///< The same with the explicit operator.
   kMeasure,
-  kIterate,  ///< Continue the cycle of GMRES.
+  kIterate,          ///< Continue the cycle of GMRES.
+  kReorthogonalize,  ///< Sum the products of GMRES again, without an operator.
   kFinish,
 };
 
