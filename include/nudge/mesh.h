@@ -90,6 +90,9 @@ class KernelBuilder {
   KernelBuilder& set_interior_task_count(int task_count);
   /// kCommunication marks microseconds of bookkeeping, which run ahead of compute tasks.
   KernelBuilder& set_task_kind(TaskKind kind);
+  /// For a kernel between the stages of a subcycle, where flux corrections are deferred. Promises that it only adds
+  /// terms to the uncorrected fields, or derives other quantities from them, and neither scales nor copies them.
+  KernelBuilder& allow_uncorrected_fields();
 
  private:
   KernelOperation* operation_;
@@ -184,8 +187,8 @@ class SimulationBase : public Application {
   ControlBuilder add_do_while(const Body& body, Condition should_continue);
   /// Runs `body`. While `should_reject` then holds, restores the fields (not the scalars) and runs it again.
   ControlBuilder add_retry(const Body& body, Condition should_reject);
-  /// A patch of level l runs `body` 2^l times. Its kernels contribute to no reduction, and read the ghost cells only of
-  /// fields that no earlier one of them writes. Coarse ghost values are interpolated in time.
+  /// A patch of level l runs `body` 2^l times. Its kernels contribute to no reduction. Ghost values from other
+  /// levels are linear in time.
   void add_subcycle(const Body& body);
   /// Restores conservation at coarse-fine faces. `fluxes` has one face field per axis, holding the time-integrated
   /// fluxes F with which the preceding kernels changed `state` by (F(i) - F(i + 1)) / (cell_size volume_weight).

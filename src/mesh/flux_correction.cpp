@@ -112,15 +112,7 @@ void SimulationBase::add_flux_correction(Field state, const std::vector<Field>& 
                     "with {} components",
                     state_spec.name, state_spec.dimension_count, state_spec.component_count));
   }
-  append_flux_correction(*program_, std::make_unique<FieldFluxCorrection>(*program_, state, fluxes));
-}
-
-void append_flux_correction(Program& program, std::unique_ptr<FluxCorrection> correction) {
-  if (program.prediction_start) {
-    program.append_operation(std::move(program.prediction_start));
-    program.open_scope.first_correction = program.count_operations();
-  }
-  program.append_operation(std::move(correction));
+  program_->add_operation<FieldFluxCorrection>(*program_, state, fluxes);
 }
 
 std::vector<FieldSpec> create_flux_specs(const Program& program, Field state) {

@@ -6,7 +6,6 @@
 
 #include <array>
 #include <bitset>
-#include <memory>
 
 #include "mesh/patch_stage.h"
 
@@ -22,7 +21,10 @@ class FluxCorrection : public Operation {
   FluxCorrection(const Program& program, Field state);
 
   void compile(Program& program) override;
-  [[nodiscard]] bool has_tasks(const PatchStage& stage) const final { return find_corrected_faces(stage).any(); }
+  [[nodiscard]] bool has_tasks(const PatchStage& stage) const final {
+    // A stage field is usually dead after the last stage of a substep.
+    return !contains_handle(dead_fields, state_) && find_corrected_faces(stage).any();
+  }
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const final;
   [[nodiscard]] bool can_prefetch() const final { return false; }
 
@@ -54,8 +56,5 @@ class FluxCorrection : public Operation {
   TaskType apply_task_ = 0;
   TaskType rejection_task_ = 0;
 };
-
-/// Appends `correction`. Inside a subcycle, the first one starts the prediction that subcycle.cpp describes.
-void append_flux_correction(Program& program, std::unique_ptr<FluxCorrection> correction);
 
 }  // namespace nudge::mesh

@@ -1,4 +1,5 @@
-// add_flux_update: a kernel that applies the divergence of the user's fluxes, and its flux correction.
+#include "mesh/flux_update.h"
+
 #include <algorithm>
 #include <cstring>
 
@@ -133,7 +134,7 @@ class FluxUpdate final : public KernelOperation {
     boundary_fluxes_ = program.reserve_block(fmt::format("boundary fluxes {}", scope.is_in_subcycle ? index : 0));
   }
 
-  [[nodiscard]] Field get_output() const { return output_; }
+  [[nodiscard]] FluxStage get_flux_stage() const { return {state_, input_, output_, weight_}; }
   [[nodiscard]] BlockId get_boundary_fluxes() const { return boundary_fluxes_; }
   [[nodiscard]] BoundaryFluxLayout get_boundary_layout(const PatchStage& stage) const { return {stage, fluxes_}; }
 
@@ -284,21 +285,51 @@ class FluxUpdate final : public KernelOperation {
 
 class FluxUpdateCorrection final : public FluxCorrection {
  public:
-  FluxUpdateCorrection(const Program& program, const FluxUpdate& update)
-      : FluxCorrection(program, update.get_output()), update_(update) {}
+  FluxUpdateCorrection(const Program& program, Field output, std::vector<FluxTerm> terms)
+      : FluxCorrection(program, output), terms_(std::move(terms)) {}
 
  private:
-  void declare_flux_reads(StageBuilder& builder) const override { builder.reads(update_.get_boundary_fluxes()); }
+  static const FluxUpdate& get_update(const FluxTerm& term) { return static_cast<const FluxUpdate&>(*term.update); }
+
+  void declare_flux_reads(StageBuilder& builder) const override {
+    for (const FluxTerm& term : terms_) builder.reads(get_update(term).get_boundary_fluxes());
+  }
   [[nodiscard]] InputView read_fluxes(const PatchStage& stage, const TaskContext& task, const FieldSpec& flux,
                                       bool is_upper) const override {
-    return update_.get_boundary_layout(stage).view_face(task.read_block(update_.get_boundary_fluxes()),
-                                                        2 * flux.face_axis.value() + (is_upper ? 1 : 0));
+    const int face = 2 * flux.face_axis.value() + (is_upper ? 1 : 0);
+    const BoundaryFluxLayout layout = get_update(terms_.front()).get_boundary_layout(stage);
+    const auto view_term = [&](const FluxTerm& term) {
+      return layout.view_face(task.read_block(get_update(term).get_boundary_fluxes()), face);
+    };
+    if (terms_.size() == 1 && terms_.front().weight == 1) return view_term(terms_.front());
+    const Box faces = layout.get_face_box(face);
+    thread_local std::vector<double> sums;
+    sums.assign(flux.count_values(faces), 0.0);
+    for (const FluxTerm& term : terms_) {
+      const double* values = view_term(term).get_address(faces.lower);
+      for (double& sum : sums) sum += term.weight * *values++;
+    }
+    return make_view<const double>(sums.data(), faces);
   }
 
-  const FluxUpdate& update_;
+  std::vector<FluxTerm> terms_;
 };
 
 }  // namespace
+
+std::optional<FluxStage> find_flux_stage(const Operation& operation) {
+  const auto* update = dynamic_cast<const FluxUpdate*>(&operation);
+  return update == nullptr ? std::nullopt : std::optional(update->get_flux_stage());
+}
+
+bool is_flux_update_correction(const Operation& operation) {
+  return dynamic_cast<const FluxUpdateCorrection*>(&operation) != nullptr;
+}
+
+std::unique_ptr<Operation> create_flux_update_correction(const Program& program, Field output,
+                                                         std::vector<FluxTerm> terms) {
+  return std::make_unique<FluxUpdateCorrection>(program, output, std::move(terms));
+}
 
 KernelBuilder SimulationBase::add_flux_operations(std::string name, Field state, TimestepSource dt,
                                                   detail::FluxSource flux_source, const RungeKuttaOptions& stage) {
@@ -306,7 +337,7 @@ KernelBuilder SimulationBase::add_flux_operations(std::string name, Field state,
                                                      std::move(flux_source), stage);
   for (const auto& field : {stage.input, stage.output}) program_->stage_fields.add_stage(field.value_or(state), state);
   if (program_->topology.get_options().max_level > 0 || program_->topology.has_transforms()) {
-    append_flux_correction(*program_, std::make_unique<FluxUpdateCorrection>(*program_, update));
+    program_->append_operation(create_flux_update_correction(*program_, update.get_flux_stage().output, {{&update}}));
   }
   return KernelBuilder(update);
 }

@@ -134,13 +134,21 @@ KernelBuilder& KernelBuilder::set_task_kind(TaskKind kind) {
   return *this;
 }
 
+KernelBuilder& KernelBuilder::allow_uncorrected_fields() {
+  operation_->allows_uncorrected_fields = true;
+  return *this;
+}
+
 HaloExchange KernelOperation::get_exchange(const PatchStage& stage) {
   const Cursor& cursor = stage.get_cursor();
   const Operation& kernel = stage.get_operation();
+  LinkSet receivers = kAllLinks;
   // A coarser neighbor has no substep that starts with an odd one of this patch.
+  if (cursor.substep % 2 == 1 || kernel.has_stage_exchange) receivers &= ~select_links(stage, &Link::is_coarser);
+  if (kernel.has_stage_exchange) receivers &= ~select_links(stage, &Link::is_finer);
   return HaloExchange(stage, kernel.get_exchanged_fields(),
-                      MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()),
-                      cursor.substep % 2 == 0 ? kAllLinks : ~select_links(stage, &Link::is_coarser), kernel.field_specs)
+                      MessageChannel(cursor.operation, cursor.exchange_count, stage.get_substep_time()), receivers,
+                      kernel.field_specs)
       .reuse_halos(kernel.accesses.halo_fields);
 }
 

@@ -22,6 +22,7 @@ class KernelOperation : public Operation {
 
   TaskKind task_kind = TaskKind::kCompute;
   int interior_task_count = 0;
+  bool allows_uncorrected_fields = false;
   std::vector<PayloadWindow> payload_windows;
 
  protected:

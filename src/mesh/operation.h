@@ -84,6 +84,7 @@ class Operation {
   std::vector<Field> dead_fields;         ///< The temporary fields whose values no later operation uses.
   bool can_start_agreement = false;       ///< See find_overlapped_agreement.
   bool is_skipped_in_prediction = false;  ///< See Cursor::is_predicting.
+  bool has_stage_exchange = false;        ///< See stage_exchange.h.
 };
 
 /// An operation without tasks.

@@ -95,8 +95,6 @@ struct Program {
 
   // While operations are added.
   Scope open_scope;
-  /// Appended before the open subcycle's first flux correction.
-  std::unique_ptr<Operation> prediction_start;
   /// Appended after the body of the open subcycle: to each substep once finer neighbors have their ghost values, and
   /// after the last substep.
   std::vector<std::unique_ptr<Operation>> substep_end_operations;

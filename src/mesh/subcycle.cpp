@@ -3,10 +3,15 @@
 // A flux correction needs the second substep of the finer neighbors, whose ghost values need the end of this substep.
 // So a patch with finer neighbors first predicts that end: it skips the corrections, and runs those later kernels on
 // which the ghost values depend. It then undoes them, and returns to the first correction.
+//
+// Exchanges after the start of a substep are in stage_exchange.h, and what they mean for corrections in
+// deferred_corrections.h.
 #include <algorithm>
 
-#include "mesh/halo.h"
+#include "mesh/deferred_corrections.h"
+#include "mesh/flux_correction.h"
 #include "mesh/kernel_operation.h"
+#include "mesh/stage_exchange.h"
 
 namespace nudge::mesh {
 namespace {
@@ -25,8 +30,9 @@ class MidpointOperation final : public Operation {
     }
     gather_exchanges(program, *program.operations[first_kernel]);
     fields_ = program.operations[first_kernel]->accesses.halo_fields;
-    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
-      backups_.push_back(program.reserve_block(fmt::format("substep backup {}", slot)));
+    for (const Field field : fields_) reserve_backup(program, field);
+    for (const StageExchange* exchange : stage_exchanges) {
+      for (const Field base : exchange->get_bases()) reserve_backup(program, base);
     }
     if (scope.first_correction != kNoOperation) plan_prediction(program);
     task_type_ = program.add_task_type(name, std::bind_front(&MidpointOperation::send_halos, this));
@@ -38,18 +44,16 @@ class MidpointOperation final : public Operation {
 
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
     builder.add_task(task_type_, 0, TaskKind::kCommunication);
-    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
-      builder.reads(get_current_block(fields_[slot])).writes(backups_[slot]);
-    }
+    for (const Field field : fields_) builder.reads(get_current_block(field)).writes(backups_.at(field.index));
     get_exchange(stage).declare_sends(builder);
+    for (const StageExchange* exchange : stage_exchanges) exchange->declare_midpoint_task(stage, builder);
   }
 
   /// Saves the values at the start of the substep.
   void save_fields(const PatchStage& stage, PatchEditor& patch) const {
-    if (!has_receivers(stage)) return;
-    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
-      copy_block(patch, get_current_block(fields_[slot]), backups_[slot], Lifetime::kStep);
-    }
+    if (stage_exchanges.empty() ? !has_receivers(stage) : !StageExchange::has_receivers(stage)) return;
+    for (const Field field : saved_fields_)
+      copy_block(patch, get_current_block(field), backups_.at(field.index), Lifetime::kStep);
   }
 
   void begin_prediction(PatchStage& stage, PatchEditor& patch) const {
@@ -66,45 +70,51 @@ class MidpointOperation final : public Operation {
     return scope.first_correction;
   }
 
+  std::vector<const StageExchange*> stage_exchanges;
+
  private:
-  [[nodiscard]] bool has_receivers(const PatchStage& stage) const {
-    return !fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
+  void reserve_backup(Program& program, Field field) {
+    add_handle(saved_fields_, field);
+    backups_[field.index] = reserve_substep_backup(program, field);
   }
 
-  /// A substep has one exchange. So its first kernel also receives the halos of the later ones, and saves them.
+  [[nodiscard]] bool has_receivers(const PatchStage& stage) const {
+    return !saved_fields_.empty() && std::ranges::any_of(stage.get_links(), &Link::is_finer);
+  }
+
+  /// The first kernel also receives those halos of the later ones that are unchanged until then, and saves them.
   void gather_exchanges(Program& program, Operation& first_kernel) const {
     std::vector<Field> changed_fields = first_kernel.accesses.written_fields;
     for (const auto& operation : std::span(program.operations).first(index).subspan(first_kernel.index + 1)) {
       // Other operations correct what a kernel has written, or take effect at the end of the substep.
       if (dynamic_cast<const KernelOperation*>(operation.get()) == nullptr) continue;
-      for (const Field field : operation->accesses.halo_fields) {
+      const auto reused_fields = std::ranges::stable_partition(
+          operation->accesses.halo_fields, [&](Field field) { return contains_handle(changed_fields, field); });
+      operation->reused_halo_count = reused_fields.size();
+      if (!operation->get_exchanged_fields().empty() && !operation->has_stage_exchange) {
+        throw Error(fmt::format("kernel '{}' is inside add_subcycle, so declare its accesses inside that body too",
+                                operation->name));
+      }
+      for (const Field field : reused_fields) {
         FieldSpec& spec = program.fields[field.index];
-        if (contains_handle(changed_fields, field)) {
-          throw Error(fmt::format(
-              "kernel '{}' is inside add_subcycle and reads the ghost cells of '{}', which an earlier kernel of the "
-              "substep writes. A substep has one exchange, at its start; use reads_local, a scheme of one stage, or no "
-              "subcycle",
-              operation->name, spec.name));
-        }
         spec.halo_block = program.reserve_block("halos of field '" + spec.name + "'");
         for (auto* fields :
              {&first_kernel.accesses.read_fields, &first_kernel.accesses.halo_fields, &first_kernel.saved_halo_fields})
           add_handle(*fields, field);
       }
-      operation->reused_halo_count = operation->accesses.halo_fields.size();
       for (const Field field : operation->accesses.written_fields) add_handle(changed_fields, field);
     }
     check_accesses(program, first_kernel);
   }
 
-  /// Selects the kernels after the first correction on which fields_ depend, and reserves backups of their outputs.
+  /// Selects the kernels after the first correction on which saved_fields_ depend, and reserves their backups.
   void plan_prediction(Program& program) {
     const auto add_block = [&](BlockId block, Lifetime lifetime) {
       if (std::ranges::count(predicted_blocks_, block, &BlockBackup::current) > 0) return;
       const BlockId backup = program.reserve_block(fmt::format("prediction backup {}", predicted_blocks_.size()));
       predicted_blocks_.push_back({block, backup, lifetime});
     };
-    std::vector<Field> needed_fields = fields_;
+    std::vector<Field> needed_fields = saved_fields_;
     bool needs_payload = false;
     const auto is_needed = [&](Field field) { return contains_handle(needed_fields, field); };
     for (int operation_index = index - 1; operation_index >= scope.first_correction; --operation_index) {
@@ -132,20 +142,18 @@ class MidpointOperation final : public Operation {
 
   void send_halos(const PatchStage& stage, TaskContext& task) const {
     std::vector<InputView>& sources = get_source_list();
-    for (std::size_t slot = 0; slot < fields_.size(); ++slot) {
-      const MutableBytes backup = task.write_block(backups_[slot]);
-      const std::span<double> values = view_as<double>(backup);
-      // A label keeps its value from the start of the substep.
-      if (stage.program.fields[fields_[slot].index].restriction == Restriction::kMean)
-        std::ranges::transform(values, view_as<double>(task.read_block(get_current_block(fields_[slot]))),
-                               values.begin(), [](double initial, double final) { return 0.5 * (initial + final); });
-      sources.push_back(view_field(stage.program.fields[fields_[slot].index], ConstBytes(backup)));
+    for (const Field field : fields_) {
+      const FieldSpec& spec = stage.program.fields[field.index];
+      const MutableBytes backup = task.write_block(backups_.at(field.index));
+      average_values(spec, task.read_block(get_current_block(field)), backup);
+      sources.push_back(view_field(spec, ConstBytes(backup)));
     }
     get_exchange(stage).send_halos(task, sources);
   }
 
-  std::vector<Field> fields_;
-  std::vector<BlockId> backups_;
+  std::vector<Field> fields_;                 ///< Of the exchange at the start of a substep.
+  std::vector<Field> saved_fields_;           ///< Those, and the bases of the stage exchanges.
+  std::map<std::uint32_t, BlockId> backups_;  ///< By field index.
   std::vector<BlockBackup> predicted_blocks_;
   TaskType task_type_ = 0;
 };
@@ -163,6 +171,16 @@ class EndSubstepOperation final : public Operation {
   }
 };
 
+/// Returns the operations that `body` adds, and removes them from `program`.
+OperationList capture_operations(Program& program, const SimulationBase::Body& body) {
+  const int first_index = program.count_operations();
+  body();
+  OperationList operations;
+  std::ranges::move(std::span(program.operations).subspan(first_index), std::back_inserter(operations));
+  program.operations.resize(first_index);
+  return operations;
+}
+
 }  // namespace
 
 void SimulationBase::add_subcycle(const Body& body) {
@@ -173,10 +191,18 @@ void SimulationBase::add_subcycle(const Body& body) {
   auto midpoint = std::make_unique<MidpointOperation>();
   program_->add_operation<ActionOperation>("begin_substep",
                                            std::bind_front(&MidpointOperation::save_fields, midpoint.get()));
-  program_->prediction_start = std::make_unique<ActionOperation>(
-      "begin_prediction", std::bind_front(&MidpointOperation::begin_prediction, midpoint.get()));
-  body();
-  program_->prediction_start.reset();
+  OperationList operations = capture_operations(*program_, body);
+  midpoint->stage_exchanges = insert_stage_exchanges(*program_, operations);
+  defer_flux_corrections(*program_, operations);
+  for (auto& operation : operations) {
+    const bool is_correction = dynamic_cast<const FluxCorrection*>(operation.get()) != nullptr;
+    if (is_correction && program_->open_scope.first_correction == kNoOperation) {
+      program_->add_operation<ActionOperation>("begin_prediction",
+                                               std::bind_front(&MidpointOperation::begin_prediction, midpoint.get()));
+      program_->open_scope.first_correction = program_->count_operations();
+    }
+    program_->append_operation(std::move(operation));
+  }
   program_->append_operation(std::move(midpoint));
   for (auto& operation : std::exchange(program_->substep_end_operations, {}))
     program_->append_operation(std::move(operation));

@@ -8,8 +8,7 @@ RandomScheme::RandomScheme(RandomMesh& mesh, Field state, FieldOptions options, 
       options_(std::move(options)),
       get_flux_(std::move(get_flux)),
       integrator_(static_cast<Integrator>(mesh.draw_index("integrator", static_cast<int>(Integrator::kCount)))),
-      is_subcycled_((integrator_ == Integrator::kEuler || integrator_ == Integrator::kFaceFields) &&
-                    mesh.draw_flag("subcycle")) {}
+      is_subcycled_(mesh.draw_flag("subcycle")) {}
 
 void RandomScheme::add_update(double dt) {
   SimulationBase& simulation = mesh_.simulation;

@@ -1,0 +1,98 @@
+#include "mesh/deferred_corrections.h"
+
+#include "mesh/flux_correction.h"
+#include "mesh/flux_update.h"
+#include "mesh/kernel_operation.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// The uncorrected fluxes in each field.
+class FluxTerms {
+ public:
+  explicit FluxTerms(const Program& program) : program_(program) {}
+
+  /// Passes the terms of the state and the input on to the output, and adds that of `update`.
+  void apply_update(const Operation& update) {
+    const FluxStage stage = find_flux_stage(update).value();
+    std::vector<FluxTerm> terms;
+    for (const auto& [field, weight] : {std::pair(stage.state, 1 - stage.weight), {stage.input, stage.weight}}) {
+      for (const FluxTerm& term : terms_[field.index]) {
+        if (weight != 0) terms.push_back({term.update, weight * term.weight});
+      }
+    }
+    terms.push_back({&update});
+    terms_[stage.output.index] = merge_terms(terms);
+  }
+
+  void apply_kernel(const KernelOperation& kernel) {
+    const Accesses& accesses = kernel.accesses;
+    if (accesses.written_fields.empty()) return;
+    for (const Field field : accesses.read_fields) {
+      if (terms_[field.index].empty() || kernel.allows_uncorrected_fields) continue;
+      throw Error(fmt::format(
+          "kernel '{0}' reads '{1}' inside add_subcycle before its flux correction, which follows the last halo "
+          "exchange of the substep. If the kernel only adds terms to '{1}' or derives other quantities from it, "
+          "declare allow_uncorrected_fields(). Combine stages with the options of add_flux_update",
+          kernel.name, program_.fields[field.index].name));
+    }
+    for (const Field field : accesses.written_fields) {
+      if (!contains_handle(accesses.read_fields, field)) terms_.erase(field.index);
+    }
+  }
+
+  void append_corrections(OperationList& operations) const {
+    for (const auto& [index, terms] : terms_) {
+      if (!terms.empty()) operations.push_back(create_flux_update_correction(program_, {index}, terms));
+    }
+  }
+
+ private:
+  static std::vector<FluxTerm> merge_terms(std::span<const FluxTerm> terms) {
+    std::vector<FluxTerm> merged;
+    for (const FluxTerm& term : terms) {
+      const auto match = std::ranges::find(merged, term.update, &FluxTerm::update);
+      if (match == merged.end()) {
+        merged.push_back(term);
+      } else {
+        match->weight += term.weight;
+      }
+    }
+    return merged;
+  }
+
+  const Program& program_;
+  std::map<std::uint32_t, std::vector<FluxTerm>> terms_;  ///< By field index.
+};
+
+}  // namespace
+
+void defer_flux_corrections(const Program& program, OperationList& body) {
+  auto end =
+      std::find_if(body.rbegin(), body.rend(), [](const auto& kernel) { return kernel->has_stage_exchange; }).base();
+  if (end == body.begin()) return;
+  const Operation& last_kernel = **(end - 1);
+  if (end != body.end() && is_flux_update_correction(**end)) ++end;
+  OperationList operations;
+  FluxTerms terms(program);
+  for (auto& operation : std::span(body.begin(), end)) {
+    if (is_flux_update_correction(*operation)) {
+      terms.apply_update(*operations.back());
+      continue;
+    }
+    if (dynamic_cast<const FluxCorrection*>(operation.get()) != nullptr) {
+      throw Error(fmt::format(
+          "add_flux_correction is inside add_subcycle, and precedes the halo exchange of kernel '{}'; sum the fluxes "
+          "of all stages with their weights, and correct the state after that kernel",
+          last_kernel.name));
+    }
+    const auto* kernel = dynamic_cast<const KernelOperation*>(operation.get());
+    if (kernel != nullptr && !find_flux_stage(*kernel)) terms.apply_kernel(*kernel);
+    operations.push_back(std::move(operation));
+  }
+  terms.append_corrections(operations);
+  std::move(end, body.end(), std::back_inserter(operations));
+  body = std::move(operations);
+}
+
+}  // namespace nudge::mesh

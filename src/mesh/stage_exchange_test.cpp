@@ -1,0 +1,176 @@
+// Runge-Kutta stages and coupled flux updates in a subcycle.
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "mesh/cell_fields.h"
+#include "mesh/testing/profiles.h"
+
+namespace nudge::mesh {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+double get_wave(const Point& point) { return 2 + std::sin(2 * std::numbers::pi * (point[0] + point[1])); }
+
+/// Three levels, of which the finest covers x < 1/4. Two setup steps build them.
+class StagedProgram {
+ public:
+  explicit StagedProgram(int patch_cells)
+      : simulation({.root_patches = {4, 2},
+                    .patch_cells = patch_cells,
+                    .max_level = 2,
+                    .regrid_interval = 1000,
+                    .refine_initial_state = true}) {
+    simulation.set_refinement_criterion(create_half_space_criterion(0, 0.24));
+    simulation.set_initializer(create_profile_kernel(state, get_wave));
+  }
+
+  /// Advances `target` by the centered flux of `carried` with the velocity (1, 0).
+  KernelBuilder add_advection(Field target, Field carried, double dt, const RungeKuttaOptions& options = {}) {
+    const auto compute_flux = [=](Region& region, int axis, const OutputView& flux) {
+      region.for_each_face(axis, [&, u = region.read(carried)](const Index& face) {
+        flux(face) = axis == 0 ? 0.5 * (u(shift_index(face, 0, -1)) + u(face)) : 0;
+      });
+    };
+    return simulation.add_flux_update("advect", target, dt, compute_flux, options).reads(carried);
+  }
+
+  void add_runge_kutta_stages(int stage_count, double dt) {
+    add_advection(state, state, dt, {.output = stage});
+    if (stage_count == 3) add_advection(state, stage, dt, {stage, stage, 0.25});
+    add_advection(state, stage, dt, {.input = stage, .weight = stage_count == 3 ? 2.0 / 3 : 0.5});
+  }
+
+  KernelBuilder add_increment(Field input, Field output, double amount) {
+    const auto add_amount = [=](Region& region) {
+      region.for_each_cell([&, u = region.read(input), v = region.write(output)](const Index& cell) {
+        v(cell) = u(cell) + amount * region.get_step_fraction();
+      });
+    };
+    return simulation.add_kernel("add_amount", add_amount).reads_local(input).writes(output);
+  }
+
+  /// The differences of the state from `get_expected` after `step_count` steps beyond the setup.
+  [[nodiscard]] double compute_max_error(int step_count, const ScalarProfile& get_expected) const {
+    const Topology topology = read_topology(simulation.get_configuration());
+    double max_error = 0;
+    for (const StepSnapshot step = run_simulation(simulation, 2 + step_count).back();
+         const auto& patch : step.patches) {
+      const double* value = patch.get_values(state).data();
+      const PatchGeometry geometry = topology.get_geometry(patch.id, patch.get_location());
+      topology.get_cell_box().for_each_index([&](const Index& cell) {
+        max_error = std::max(max_error, std::abs(*value++ - get_expected(geometry.get_cell_center(cell))));
+      });
+    }
+    return max_error;
+  }
+
+  void expect_integral(Field field, double growth_per_step) const {
+    const std::vector<StepSnapshot> steps = run_simulation(simulation, 8);
+    const double initial = integrate_field(steps[1], field, 2), root_cell_count = 8 * 4 * 4;
+    EXPECT_NEAR(integrate_field(steps.back(), field, 2), initial + 6 * growth_per_step * root_cell_count, 1e-12);
+    EXPECT_NE(list_field_values(steps.back(), field), list_field_values(steps[1], field));
+  }
+
+  void expect_error(const char* text) const {
+    EXPECT_THAT([&] { return run_simulation(simulation, 3); }, ThrowsMessage<Error>(HasSubstr(text)));
+  }
+
+  Simulation<2> simulation;
+  Field state = simulation.add_field("state", {.halo_width = 1, .prolongation = Prolongation::kQuadratic});
+  Field stage = simulation.add_field("stage", {.halo_width = 1, .lifetime = Lifetime::kStep});
+};
+
+TEST(StageExchange, GivesEachStageTheGhostValuesOfItsOwnTime) {
+  // Every stage of a uniform state that grows at a constant rate is uniform, whatever the levels of its neighbors.
+  // The mean time of the stages is 1/2, so all levels have the same total flux.
+  StagedProgram program(4);
+  program.simulation.set_initializer(create_profile_kernel(program.state, [](const Point&) { return 1; }));
+  program.simulation.add_subcycle([&] {
+    for (const double amount : {0.75, -1.0, 1.25}) {
+      program.add_increment(program.state, program.state, amount).allow_uncorrected_fields();
+      program.add_advection(program.state, program.state, 0.01);
+    }
+  });
+  EXPECT_LT(program.compute_max_error(3, [](const Point&) { return 4; }), 1e-14);
+}
+
+TEST(StageExchange, KeepsTheSecondOrderOfRungeKuttaMethods) {
+  for (const int stage_count : {2, 3}) {
+    const auto compute_error = [&](int patch_cells, bool is_subcycled) {
+      StagedProgram program(patch_cells);
+      const int step_count = (is_subcycled ? 2 : 8) * patch_cells;
+      const auto add_stages = [&] { program.add_runge_kutta_stages(stage_count, 0.25 / step_count); };
+      is_subcycled ? program.simulation.add_subcycle(add_stages) : add_stages();
+      return program.compute_max_error(step_count, [](const Point& point) {
+        return get_wave({point[0] - 0.25, point[1]});
+      });
+    };
+    const double fine_error = compute_error(16, true);
+    EXPECT_GT(compute_error(8, true) / fine_error, 3.4) << stage_count;
+    EXPECT_LT(fine_error, 1.3 * compute_error(16, false)) << stage_count;
+  }
+}
+
+TEST(StageExchange, ConservesAStateWithSourcesBetweenItsStages) {
+  StagedProgram program(4);
+  program.simulation.add_subcycle([&] {
+    program.add_advection(program.state, program.state, 0.02, {.output = program.stage});
+    program.add_increment(program.stage, program.stage, 0.5).allow_uncorrected_fields();
+    program.add_advection(program.state, program.stage, 0.02, {.input = program.stage, .weight = 0.5});
+    program.add_increment(program.state, program.state, 0.25);
+  });
+  program.expect_integral(program.state, 0.5);
+}
+
+TEST(StageExchange, ConservesFieldsThatAreUpdatedFromEachOther) {
+  StagedProgram program(4);
+  const Field partner = program.simulation.add_field("partner", {.halo_width = 1});
+  program.simulation.set_initializer([&](Region& region) {
+    for (const Field field : {program.state, partner}) create_profile_kernel(field, get_wave)(region);
+  });
+  program.simulation.add_subcycle([&] {
+    program.add_advection(partner, program.state, 0.01);
+    program.add_advection(program.state, partner, 0.02).set_interior_task_count(2);
+    program.add_advection(partner, program.state, 0.01);
+  });
+  for (const Field field : {program.state, partner}) program.expect_integral(field, 0);
+}
+
+TEST(StageExchange, RefusesAFieldWithoutAValueAtTheStartOfTheSubstep) {
+  StagedProgram program(4);
+  const auto add_body = [&] {
+    program.add_increment(program.state, program.stage, 1);
+    program.add_advection(program.state, program.stage, 0.01);
+  };
+  EXPECT_THAT([&] { program.simulation.add_subcycle(add_body); },
+              ThrowsMessage<Error>(HasSubstr("need 'stage' at the start of the substep")));
+}
+
+TEST(StageExchange, RefusesAKernelThatMayScaleAnUncorrectedField) {
+  StagedProgram program(4);
+  const auto add_body = [&] {
+    program.add_advection(program.state, program.state, 0.01);
+    program.add_increment(program.state, program.state, 1);
+    program.add_advection(program.state, program.state, 0.01);
+  };
+  EXPECT_THAT([&] { program.simulation.add_subcycle(add_body); },
+              ThrowsMessage<Error>(HasSubstr("declare allow_uncorrected_fields()")));
+}
+
+TEST(StageExchange, RefusesAnExchangeThatIsDeclaredAfterTheBody) {
+  StagedProgram program(4);
+  std::optional<KernelBuilder> second_kernel;
+  program.simulation.add_subcycle([&] {
+    program.add_increment(program.state, program.state, 1);
+    second_kernel = program.add_increment(program.state, program.state, 1);
+  });
+  second_kernel.value().reads(program.state);
+  program.expect_error("declare its accesses inside that body");
+}
+
+}  // namespace
+}  // namespace nudge::mesh
