@@ -12,12 +12,15 @@
 
 #include "platform/aligned_buffer.h"
 #include "platform/file_origin.h"
+#include "platform/file_system_info.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::size_t kHugePageBytes = 2 << 20;
-constexpr std::size_t kStagingBytes = 2 * kHugePageBytes;
+constexpr std::size_t kDeviceStagingBytes = 2 * kHugePageBytes;
+/// Stays in the processor's cache until the kernel has copied it.
+constexpr std::size_t kCachedStagingBytes = 128 << 10;
 /// Scratch files bypass the page cache while that takes at most this share of the time, apart from one burst.
 constexpr int kDirectScratchTimeDivisor = 8;
 constexpr Duration kMaxDirectScratchBurst = std::chrono::milliseconds(200);
@@ -338,6 +341,17 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name, b
   return found->second;
 }
 
+MutableBytes DirectoryWriter::get_staging_bytes(bool is_large_direct_write) {
+  if (is_large_direct_write && !is_in_memory_) is_in_memory_ = identify_file_system(directory_).is_in_memory;
+  if (is_large_direct_write && !*is_in_memory_ && staging_.size() < kDeviceStagingBytes) {
+    // A direct write pins each page of its buffer.
+    staging_ = Buffer::allocate(kDeviceStagingBytes, kHugePageBytes);
+    ::madvise(staging_.get_mutable_bytes().data(), kDeviceStagingBytes, MADV_HUGEPAGE);
+  }
+  if (staging_.empty()) staging_ = Buffer::allocate(kCachedStagingBytes, kDiskBlockBytes);
+  return staging_.get_mutable_bytes();
+}
+
 void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data) {
   const bool is_aligned = covers_whole_blocks(offset, data);
   // Never for a segment, whose writes are all aligned. If this fails, the write goes through the page cache.
@@ -349,23 +363,19 @@ void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const Bu
       write_bytes(file.handle, std::exchange(offset, offset + range.size()), range);
     return;
   }
-  if (staging_.empty()) {
-    // A direct write pins each page of its buffer.
-    staging_ = Buffer::allocate(kStagingBytes, kHugePageBytes);
-    ::madvise(staging_.get_mutable_bytes().data(), kStagingBytes, MADV_HUGEPAGE);
-  }
+  const MutableBytes staging = get_staging_bytes(is_aligned && get_size_bytes(data) > kCachedStagingBytes);
   std::size_t staged_bytes = 0;
   const auto flush_staging = [&] {
-    write_bytes(file.handle, offset, staging_.get_bytes().first(staged_bytes));
+    write_bytes(file.handle, offset, staging.first(staged_bytes));
     offset += std::exchange(staged_bytes, 0);
   };
   for (const Buffer& piece : data) {
     for (ConstBytes rest = piece.get_bytes(); !rest.empty();) {
-      const std::size_t count = std::min(rest.size(), kStagingBytes - staged_bytes);
-      std::copy_n(rest.data(), count, staging_.get_mutable_bytes().data() + staged_bytes);
+      const std::size_t count = std::min(rest.size(), staging.size() - staged_bytes);
+      std::copy_n(rest.data(), count, staging.data() + staged_bytes);
       staged_bytes += count;
       rest = rest.subspan(count);
-      if (staged_bytes == kStagingBytes) flush_staging();
+      if (staged_bytes == staging.size()) flush_staging();
     }
   }
   flush_staging();

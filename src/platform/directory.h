@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -136,6 +137,8 @@ class DirectoryWriter {
   /// `is_direct` has no effect on a file that is open.
   [[nodiscard]] OpenFile& open_file(const std::string& name, bool is_direct);
   [[noreturn]] void report_deleted_file(const std::string& name);
+  /// Large only for a device, which takes one write at a time.
+  [[nodiscard]] MutableBytes get_staging_bytes(bool is_large_direct_write);
   void write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data);
 
   std::filesystem::path directory_;
@@ -147,6 +150,7 @@ class DirectoryWriter {
   TimePoint scratch_budget_time_;  ///< When the direct writes so far will be within their share of the time.
   std::uint64_t use_count_ = 0;
   SpareFiles spare_files_;
+  std::optional<bool> is_in_memory_;  ///< From the first large write on.
   Buffer staging_;
 };
 

@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Below WriteLimits::max_held_bytes, the records may hold the oldest step and this much.
-constexpr std::uint64_t kExtraHeldBytes = 12 << 20;
 constexpr Duration kProgressCheckInterval = 500ms;
 /// The last usable disk of a failure domain counts as unwritable after this multiple of a slow replica's timeout.
 constexpr std::uint32_t kUnresponsiveTimeoutFactor = 15;
@@ -149,7 +147,7 @@ bool RecordWriter::is_congested() const {
   for (auto entry = groups_.begin(); entry != groups_.end() && entry->first == groups_.begin()->first; ++entry) {
     oldest_step_bytes += limits.holds_uncompressed_size ? entry->second.block_bytes : entry->second.data_bytes;
   }
-  return held_bytes_ > std::min(oldest_step_bytes + kExtraHeldBytes, limits.max_held_bytes);
+  return held_bytes_ > std::min(oldest_step_bytes + limits.extra_held_bytes, limits.max_held_bytes);
 }
 
 bool RecordWriter::is_flush_urgent(Step step) const {
@@ -169,7 +167,12 @@ void RecordWriter::send_flushed_groups() {
   progress_timer_.start_unless_pending(kProgressCheckInterval);
   std::erase_if(segments_, [](const auto& entry) { return entry.second->is_discarded(); });
   if (!fetcher_.is_fetching()) append_flushed_groups();
-  for (const auto& [sequence, segment] : segments_) segment->send_batches();
+  send_appended_batches();
+}
+
+void RecordWriter::send_appended_batches() {
+  std::uint64_t in_flight_bytes = 0;
+  for (const auto& [sequence, segment] : segments_) in_flight_bytes += segment->send_batches(in_flight_bytes);
 }
 
 void RecordWriter::append_flushed_groups() {
@@ -308,7 +311,7 @@ void RecordWriter::handle_reply(NodeId source, const AppendReply& reply) {
   if (reply.is_stored) {
     const std::uint64_t previous_offset = segment->get_synced_offset();
     segment->acknowledge_batches(source, reply.end_offset, reply.free_bytes);
-    segment->send_batches();
+    send_appended_batches();
     if (segment->get_synced_offset() == previous_offset) return;
     const auto is_newly_synced = [&](const auto& entry) {
       return entry.second.segment == segment && entry.second.end_offset > previous_offset && entry.second.is_synced();

@@ -48,6 +48,8 @@ class RecordWriter {
 
   void send_flushed_groups();
   void append_flushed_groups();
+  /// The segments share one window, in which the older ones come first.
+  void send_appended_batches();
   /// Null if too few disks are writable.
   [[nodiscard]] SegmentPointer open_segment(Step step);
   /// An open segment may have no step yet, while the chunks of its first group are fetched.

@@ -72,19 +72,21 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
   if (first_records_end_offset_ == 0) first_records_end_offset_ = encoder_.get_end_offset();
 }
 
-void ReplicatedSegment::send_batches() {
+std::uint64_t ReplicatedSegment::send_batches(std::uint64_t used_window_bytes) {
   const std::uint64_t previous_offset = sent_offset_;
   const std::uint64_t window_bytes =
       std::max(std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes),
                std::min(max_step_bytes_ / 2, context_.get_write_limits().pipelined_window_bytes));
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
-    if (sent_offset_ > synced_offset_ && batch.end_offset > synced_offset_ + window_bytes) break;
+    const bool has_bytes_in_flight = used_window_bytes > 0 || sent_offset_ > synced_offset_;
+    if (has_bytes_in_flight && used_window_bytes + batch.end_offset > synced_offset_ + window_bytes) break;
     if (batch.end_offset - sent_offset_ < context_.get_write_limits().min_mean_piece_bytes * batch.bytes.size())
       batch.bytes = {copy_to_aligned_buffer(batch.bytes)};
     sent_offset_ = batch.end_offset;
   }
   if (sent_offset_ != previous_offset) send_batches_after(previous_offset, {replicas_.begin(), replicas_.end()});
+  return unacknowledged_.empty() ? 0 : sent_offset_ - synced_offset_;
 }
 
 void ReplicatedSegment::send_batches_after(std::uint64_t offset, const std::vector<NodeId>& destinations) {
@@ -135,7 +137,7 @@ void ReplicatedSegment::abandon_batches() {
 }
 
 std::vector<NodeId> ReplicatedSegment::find_slow_replicas(std::uint32_t backoff_factor) const {
-  if (unacknowledged_.empty()) return {};
+  if (unacknowledged_.empty() || sent_offset_ == synced_offset_) return {};
   const SentBatch& batch = unacknowledged_.front();
   std::vector<NodeId> lagging;
   TimePoint progress_time = batch.send_time;

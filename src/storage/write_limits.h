@@ -15,6 +15,8 @@ struct WriteLimits {
   std::uint64_t group_bytes;
   /// A record shares its patch's blocks until its step commits, so the next step copies each block that it writes.
   std::uint64_t max_held_bytes;
+  /// Below max_held_bytes, the records may hold the oldest step and this much.
+  std::uint64_t extra_held_bytes;
   /// A batch of smaller pieces is copied once, under the node lock, instead of passing them through 2 links and a disk.
   std::uint64_t min_mean_piece_bytes;
   /// A segment may have half of a step unacknowledged, if that is within this size.
@@ -27,10 +29,14 @@ struct WriteLimits {
   constexpr std::uint64_t kMinPipelinedWorkerCount = 4;
   constexpr std::uint64_t kMebibyte = 1 << 20;
   const bool is_pipelined = worker_count >= kMinPipelinedWorkerCount;
+  // The memory bound grows only up to 32 workers, so the stacks and arrays of further ones replace held records.
+  constexpr std::uint64_t kWorkerBytes = 192 << 10;
+  const std::uint64_t excess_worker_bytes = (std::clamp<std::uint64_t>(worker_count, 32, 80) - 32) * kWorkerBytes;
   return {.flushes_large_steps = is_pipelined,
           .holds_uncompressed_size = is_pipelined,
           .group_bytes = (is_pipelined ? 2 : 32 * worker_count) * kMebibyte,
           .max_held_bytes = 256 * worker_count * kMebibyte,
+          .extra_held_bytes = 12 * kMebibyte - excess_worker_bytes,
           .min_mean_piece_bytes = is_pipelined ? 2048U : 16384U,
           .pipelined_window_bytes = std::min<std::uint64_t>(3 * worker_count / 2, 48) * kMebibyte};
 }

@@ -26,6 +26,15 @@ That remainder is the threads' stacks and the arrays of the running tasks. One a
 **Fourth attempt, failed.** With 256 workers, the peak was 128 to 146 MiB in 5 runs. Without any huge pages it was 124 to 141, and with an mmap threshold
 of 200 KB too, 120 to 156 in 3 runs. Neither was kept. 768 workers take 200 MiB.
 
+**The test became flaky** with the link threads: 145 MB in one of three CI runs, against a bound of 136. On a loaded machine the parent took 114 to 145 MB in 10 runs. At the peak, the program's files had 20 MiB,
+the stacks 6, the heaps 55 to 80, and the arenas of local links 25 to 42. A heap profile showed 20 MB of held records, 10 of patches, 12 in two staging buffers, and 5 of halos. There were three causes:
+
+- Each segment had a window of its own. A writer that began a new segment before the replicas had answered had two windows in flight, and its four arenas grew from 5 MiB to 8 or 9 each. The segments now share one window.
+- The control log's thread staged its small writes in a huge page. Only a large direct write to a device does so now.
+- The workers' stacks and arrays came on top of three held steps. Beyond 32 workers they now replace held records.
+
+Afterwards the peak was 107 to 125 MB in 10 runs. The codec's workspaces (at most 10 of them) and the sum of two malloc arenas' peaks (one arena saved about 8 MiB) were wrong guesses.
+
 **Cost.** With 10 workers and patches of 16^3 cells, 2 arenas took 6.7 to 7.7 s of CPU time and 8 took 6.3 to 6.9 s, in three alternating runs on a loaded machine.
 The costs of the smaller caches and messages, and of the pool's lock, were not measured.
 
