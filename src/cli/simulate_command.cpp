@@ -26,8 +26,8 @@ constexpr std::size_t kDefaultFaultCount = 8;
 /// Fewer nodes per thread leave too little work in a window of the parallel simulation.
 constexpr std::size_t kNodesPerThread = 128;
 constexpr std::size_t kMaxDefaultThreadCount = 8;
-/// Smaller clusters keep their stored bytes in memory, and so can scrub them.
-constexpr std::size_t kMinDiscardingNodeCount = 100;
+/// Clusters with fewer workers in all keep their stored bytes in memory, and so can scrub them.
+constexpr std::size_t kMinDiscardingWorkerCount = 100;
 constexpr double kMaxOutageSeconds = 1e6;
 constexpr double kMinOutageRate = 0.001;
 constexpr double kMaxOutageRate = 10000;
@@ -90,7 +90,8 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   add_run_options(command, options.run);
   command.get_option("--nodes")->required();
   command.get_option("--archive")->description("Simulate an archive; nothing is written to this directory");
-  command.add_option("--network", options.network, "fast (one host), medium, or slow (1-core virtual machines)");
+  command.add_option("--network", options.network,
+                     "fast (one host), diskless (50 Gbit/s, data in RAM), medium, or slow (1-core virtual machines)");
   CLI::Option* costs = command.add_option("--kernel-costs", options.kernel_costs_path,
                                           "Task times: the --report of a real run, or a table from --fit-costs");
   command
@@ -195,7 +196,8 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
       .machine = {.worker_count = options.run.worker_count, .has_archive = !options.run.archive_directory.empty()},
       .speed_ratio = options.speed_ratio.value_or(profile.speed_ratio),
       .link_delay = from_seconds(options.link_delay_ms / 1000),
-      .discards_chunk_data = are_machines_isolated(options) && options.run.node_count >= kMinDiscardingNodeCount,
+      .discards_chunk_data = are_machines_isolated(options) &&
+                             options.run.node_count * options.run.worker_count >= kMinDiscardingWorkerCount,
       .node = build_node_options(options.run, workload, build_node_identity(*workload.application, workload.scale))};
   if (options.link_megabytes_per_second) {
     simulation.cluster.simulator.profile.link_bytes_per_second = *options.link_megabytes_per_second * 1e6;
@@ -288,7 +290,10 @@ ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFacto
   check_output_path(options.run.workload.report_path);
   check_output_path(options.fitted_costs_path);
   auto [cost_table, costs] = read_kernel_costs(options.kernel_costs_path);
-  if (options.fitted_costs_path.empty()) simulation.cluster.simulator.profile.task_overhead = costs.task_overhead;
+  if (options.fitted_costs_path.empty()) {
+    simulation.cluster.simulator.profile.task_overhead = costs.task_overhead;
+    simulation.cluster.simulator.profile.task_slowdown *= costs.task_slowdown;
+  }
   const auto charged_application = cost_table.is_null() ? nullptr : add_kernel_costs(*workload.application, costs);
   const Application& application = charged_application ? *charged_application : *workload.application;
   tune_node_process();

@@ -33,6 +33,7 @@ struct Packet {
   };
 
   Kind kind = Kind::kData;
+  bool is_on_data_link = false;
   MessageType first_type = 0;  ///< Of the message that its first byte belongs to.
   LinkId link;                 ///< The receiver's end.
   MachineIndex source_machine = 0;

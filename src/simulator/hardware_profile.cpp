@@ -9,6 +9,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Hosts with links of 50 Gbit/s, and data directories in RAM.
+HardwareProfile get_diskless_profile() {
+  HardwareProfile profile;
+  profile.link_bytes_per_second = 6.25e9;
+  profile.sync_latency = profile.read_latency = 10us;
+  profile.disk_bytes_per_second = 20e9;
+  profile.disk_cpu_seconds_per_byte = 0.6e-9;
+  return profile;
+}
+
 /// What a process on the slow machines measures of itself, without the hypervisor's and the tunnel's share.
 HardwareProfile get_medium_profile() {
   HardwareProfile profile;
@@ -58,9 +68,10 @@ double HardwareProfile::compute_available_fraction() const {
 
 HardwareProfile get_hardware_profile(const std::string& name, std::size_t machine_count) {
   if (name == "fast") return {};
+  if (name == "diskless") return get_diskless_profile();
   if (name == "medium") return get_medium_profile();
   if (name == "slow") return get_slow_profile(machine_count);
-  throw_error("unknown network '{}': the valid names are fast, medium and slow", name);
+  throw_error("unknown network '{}': the valid names are fast, diskless, medium and slow", name);
 }
 
 }  // namespace nudge

@@ -11,6 +11,8 @@ namespace nudge {
 namespace {
 
 constexpr const char* kTaskOverheadKey = "task_overhead_s";
+constexpr const char* kTaskSlowdownKey = "task_slowdown";
+constexpr double kMaxTaskSlowdown = 1000;
 constexpr double kMaxTableNumber = 1e18;
 constexpr double kMaxTaskSeconds = 1e6;
 
@@ -38,6 +40,8 @@ KernelCosts parse_kernel_costs(const nlohmann::ordered_json& table) {
   }
   if (table.contains(kTaskOverheadKey))
     costs.task_overhead = from_seconds(get_table_number(table, kTaskOverheadKey, kMaxTaskSeconds));
+  if (table.contains(kTaskSlowdownKey))
+    costs.task_slowdown = get_table_number(table, kTaskSlowdownKey, kMaxTaskSlowdown);
   return costs;
 }
 
@@ -52,7 +56,9 @@ nlohmann::ordered_json fit_kernel_costs(const nlohmann::ordered_json& measured,
     return get_table_number(report, "process_cpu_s") - get_table_number(report, "task_cpu_s");
   };
   const double missing_seconds = std::max(get_overhead_seconds(measured) - get_overhead_seconds(simulated), 0.0);
+  const double task_seconds = get_table_number(simulated, "task_cpu_s");
   return {{"kernels", measured.at("kernels")},
+          {kTaskSlowdownKey, task_seconds > 0 ? get_table_number(measured, "task_cpu_s") / task_seconds : 1},
           {kTaskOverheadKey, missing_seconds / std::max(get_table_number(measured, "tasks_applied"), 1.0)}};
 }
 

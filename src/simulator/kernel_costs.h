@@ -15,14 +15,15 @@ struct KernelCosts {
   std::map<std::string, Duration> task_times;  ///< The mean, by kernel name.
   /// Per compute task: the CPU time outside such tasks that the cost model lacks, such as for packing halos.
   Duration task_overhead{};
+  double task_slowdown = 1;  ///< The measured time of the tasks over the time that they declare.
 };
 
 /// `table` is the report of a run, or the result of fit_kernel_costs. Throws Error if it is neither.
 [[nodiscard]] KernelCosts parse_kernel_costs(const nlohmann::ordered_json& table);
 
-/// Returns a table with the kernels of `measured`, and the overhead with which a simulation takes as much CPU time as
-/// that run did. `simulated` is the report of a simulation of the same run, with the costs of `measured`. Throws Error
-/// if the two runs differ.
+/// Returns a table with the kernels of `measured`, and the slowdown and overhead with which a simulation takes as much
+/// CPU time as that run did. `simulated` is the report of a simulation of the same run, with the costs of `measured`.
+/// Throws Error if the two runs differ.
 [[nodiscard]] nlohmann::ordered_json fit_kernel_costs(const nlohmann::ordered_json& measured,
                                                       const nlohmann::ordered_json& simulated);
 

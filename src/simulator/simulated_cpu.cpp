@@ -1,5 +1,7 @@
 #include "simulator/simulated_cpu.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -15,6 +17,7 @@ constexpr Duration kMaxStarvationTime = std::chrono::milliseconds(500);
 /// So a woken worker takes its job, and stops counting as idle, within a time slice.
 constexpr Duration kMaxWakeDelay = std::chrono::milliseconds(3);
 constexpr Duration kMaxDelay = Duration::max() / 4;
+constexpr std::size_t kTypicalThreadCount = 16;
 constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -52,7 +55,7 @@ void SimulatedCpu::apply_stalls() {
     const double factor = std::pow(1 - stall_random_.draw_fraction(), -1 / stalls.tail_exponent);
     const Duration duration =
         from_seconds(std::min(to_seconds(stalls.min_duration) * factor, to_seconds(stalls.max_duration)));
-    loop_busy_until_ = std::max(loop_busy_until_, next_stall_time_) + duration;
+    for (Duration& free_time : thread_free_times_) free_time = std::max(free_time, next_stall_time_) + duration;
     for (Worker& worker : workers_) {
       if (!worker.is_awake) continue;
       worker.busy_until += duration;
@@ -104,7 +107,7 @@ void SimulatedCpu::dispatch_callback(std::function<void()> callback) {
 
 void SimulatedCpu::schedule_turn() {
   if (std::exchange(is_turn_scheduled_, true)) return;
-  timeline_.schedule_at(loop_busy_until_, [this] {
+  timeline_.schedule_at(get_loop_free_time(), [this] {
     is_turn_scheduled_ = false;
     run_turn();
   });
@@ -113,7 +116,7 @@ void SimulatedCpu::schedule_turn() {
 void SimulatedCpu::run_turn() {
   if (pause_time_ || is_halted_) return;
   apply_stalls();
-  if (loop_busy_until_ > timeline_.get_time()) return schedule_turn();
+  if (get_loop_free_time() > timeline_.get_time()) return schedule_turn();
   const HeapAccount::Scope heap_scope(&heap_account_);
   is_executing_ = true;
   turn_callbacks_.swap(ready_callbacks_);
@@ -122,23 +125,39 @@ void SimulatedCpu::run_turn() {
     callback();
     if (is_halted_) break;
     longest_callback_time_ = std::max(longest_callback_time_, scope.get_charged_time());
-    charge_loop_time(profile_.callback_cpu_time + scope.get_charged_time());
+    charge_thread_time(kLoopThreadIndex, profile_.callback_cpu_time + scope.get_charged_time());
   }
   turn_callbacks_.clear();
   is_executing_ = false;
 }
 
-Duration SimulatedCpu::charge_loop_time(Duration cpu_time) {
+std::size_t SimulatedCpu::add_io_thread() {
+  if (workers_.size() <= 1) return kLoopThreadIndex;
+  thread_free_times_.emplace_back();
+  return thread_free_times_.size() - 1;
+}
+
+Duration SimulatedCpu::charge_thread_time(std::size_t thread_index, Duration cpu_time) {
   const Duration duration = scale_duration(cpu_time, get_slowdown());
+  const Duration now = timeline_.get_time();
   cpu_time_ += duration;
-  loop_busy_until_ = std::max(loop_busy_until_, timeline_.get_time()) + duration;
-  if (awake_count_ == workers_.size()) {
-    Worker& worker = workers_[preemption_count_++ % workers_.size()];
-    const Duration delay = std::clamp(worker.latest_end_time - worker.busy_until, Duration::zero(), duration);
-    worker.busy_until += delay;
-    lost_time_ += delay;
-  }
-  return loop_busy_until_;
+  Duration& free_time = thread_free_times_[thread_index];
+  free_time = std::max(free_time, now) + duration;
+  if (awake_count_ == 0 || find_core_free_time() <= now) return free_time;
+  while (!workers_[preemption_count_ % workers_.size()].is_awake) ++preemption_count_;
+  Worker& worker = workers_[preemption_count_++ % workers_.size()];
+  const Duration delay = std::clamp(worker.latest_end_time - worker.busy_until, Duration::zero(), duration);
+  worker.busy_until += delay;
+  lost_time_ += delay;
+  return free_time;
+}
+
+Duration SimulatedCpu::find_core_free_time() const {
+  const std::size_t unused_core_count = workers_.size() - awake_count_;
+  if (unused_core_count >= thread_free_times_.size()) return Duration::zero();
+  absl::InlinedVector<Duration, kTypicalThreadCount> times(thread_free_times_.begin(), thread_free_times_.end());
+  std::ranges::nth_element(times, times.begin() + unused_core_count, std::greater());
+  return times[unused_core_count];
 }
 
 WorkerTimes SimulatedCpu::measure_worker_times() const {
@@ -150,9 +169,8 @@ void SimulatedCpu::wake_worker() {
   const auto worker = std::find_if(workers_.begin(), workers_.end(), [](const Worker& w) { return !w.is_awake; });
   worker->is_awake = true;
   awake_time_offset_ -= timeline_.get_time();
-  const bool shares_core_with_loop = ++awake_count_ == workers_.size();
-  worker->busy_until = std::max({worker->busy_until, timeline_.get_time(),  //
-                                 shares_core_with_loop ? loop_busy_until_ : Duration::zero()});
+  ++awake_count_;
+  worker->busy_until = std::max({worker->busy_until, timeline_.get_time(), find_core_free_time()});
   worker->latest_end_time = worker->busy_until + kMaxWakeDelay;
   schedule_worker(worker - workers_.begin());
 }

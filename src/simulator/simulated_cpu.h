@@ -17,10 +17,13 @@
 
 namespace nudge {
 
-/// There is one core per worker. The event loop is serial, and preempts a job whenever no core is idle. Callbacks and
-/// jobs may add to their own cost with charge_simulated_time. Must outlive the events that it schedules.
+/// There is one core per worker. The event loop and each other *I/O thread* are serial, and preempt a job whenever no
+/// core is idle. Callbacks and jobs may add to their own cost with charge_simulated_time. Must outlive the events that
+/// it schedules.
 class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
  public:
+  static constexpr std::size_t kLoopThreadIndex = 0;
+
   /// `task_slowdown` may change, and must outlive this.
   SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
                const double& task_slowdown, Duration clock_offset);
@@ -40,8 +43,10 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   void post_callback(std::function<void()> callback);
   /// As post_callback, but the turn starts inside this call if the loop is idle. Not for use inside a callback.
   void dispatch_callback(std::function<void()> callback);
-  /// Occupies the event loop for `cpu_time` at speed 1. Returns the virtual time at which it is free again.
-  Duration charge_loop_time(Duration cpu_time);
+  /// Returns the index of a new I/O thread. On one core, where no two threads run at once, that is kLoopThreadIndex.
+  [[nodiscard]] std::size_t add_io_thread();
+  /// Occupies an I/O thread for `cpu_time` at speed 1. Returns the virtual time at which it is free again.
+  Duration charge_thread_time(std::size_t thread_index, Duration cpu_time);
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
   /// The part of get_cpu_time that is not in compute tasks.
   [[nodiscard]] Duration get_runtime_cpu_time() const { return cpu_time_ - task_cpu_time_; }
@@ -75,8 +80,11 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   };
 
   [[nodiscard]] double get_slowdown() const;
+  [[nodiscard]] Duration get_loop_free_time() const { return thread_free_times_[kLoopThreadIndex]; }
+  /// The time from which the I/O threads leave a core to each awake worker.
+  [[nodiscard]] Duration find_core_free_time() const;
   [[nodiscard]] Duration draw_stall_interval();
-  /// Delays the event loop and the awake workers by the stalls that have begun. Precedes whatever they execute.
+  /// Delays the I/O threads and the awake workers by the stalls that have begun. Precedes whatever they execute.
   void apply_stalls();
   void schedule_timer(TimerId id, TimePoint deadline);
   void fire_timer(TimerId id);
@@ -101,7 +109,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   Duration longest_callback_time_{};
   Duration awake_time_offset_{};  ///< The times at which workers fell asleep, less those at which they woke.
   Duration lost_time_{};
-  Duration loop_busy_until_{};
+  std::vector<Duration> thread_free_times_{Duration::zero()};
   std::optional<Duration> pause_time_;
   bool is_halted_ = false;
   bool is_executing_ = false;

@@ -1,48 +1,88 @@
+// The data links of a SimulatedNetwork, and its link threads.
+#include <utility>
+
 #include "simulator/simulated_network.h"
 
 namespace nudge {
 
-class SimulatedNetwork::DelayingLink final : public DataLink {
+class SimulatedNetwork::OutgoingDataLink final : public DataLink {
  public:
-  DelayingLink(SimulatedNetwork& network, NodeId peer)
-      : network_(network),
-        peer_(peer),
-        faults_(network.data_link_faults_),
-        open_time_(network.timeline_.get_time() + network.profile_.connect_time) {}
+  OutgoingDataLink(SimulatedNetwork& network, LinkId id) : network_(network), id_(id) {}
+  OutgoingDataLink(const OutgoingDataLink&) = delete;
+  OutgoingDataLink& operator=(const OutgoingDataLink&) = delete;
+  ~OutgoingDataLink() override {
+    if (const Link* link = network_.find_link(id_)) network_.abort_link(*link);
+  }
 
   [[nodiscard]] State get_state() const override {
-    if (faults_->has_failed) return State::kFailed;
-    return network_.timeline_.get_time() < open_time_ ? State::kOpening : State::kOpen;
+    const Link* link = network_.find_link(id_);
+    if (link == nullptr) return State::kFailed;
+    return link->is_open ? State::kOpen : State::kOpening;
   }
 
   void send_message(MessageType type, BufferChain payload) override {
-    // About the time for which a link thread waits for a core.
-    constexpr Duration kMaxDelay = std::chrono::microseconds(200);
-    network_.cpu_.start_timer(network_.random_.draw_duration(kMaxDelay),
-                              [this, lifetime = std::weak_ptr(lifetime_), type, payload = std::move(payload)] {
-                                if (!lifetime.expired() && !faults_->loses_messages)
-                                  network_.send(peer_, Lane::kBulk, type, payload);
-                              });
+    if (Link* link = network_.find_link(id_); link != nullptr && !link->drops_output)
+      network_.enqueue_message(*link, Lane::kBulk, type, std::move(payload));
   }
 
  private:
   SimulatedNetwork& network_;
-  NodeId peer_;
-  std::shared_ptr<const DataLinkFaults> faults_;
-  Duration open_time_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  LinkId id_;
 };
 
 std::vector<std::unique_ptr<DataLink>> SimulatedNetwork::open_data_links(NodeId peer) {
-  std::vector<std::unique_ptr<DataLink>> links(count_link_threads(cpu_.get_worker_count()));
-  if (!links.empty() && !data_link_faults_) data_link_faults_ = std::make_shared<DataLinkFaults>();
-  for (std::unique_ptr<DataLink>& link : links) link = std::make_unique<DelayingLink>(*this, peer);
-  return links;
+  std::vector<std::unique_ptr<DataLink>> data_links;
+  const auto main_link = links_by_peer_.find(peer);
+  if (main_link == links_by_peer_.end()) return data_links;
+  for (const std::size_t thread_index : link_thread_indexes_) {
+    const LinkId id{random_.draw_bits()};
+    connect_link(links_[id] = {.id = id,
+                               .machine = main_link->second->machine,
+                               .peer = peer,
+                               .is_data_link = true,
+                               .thread_index = thread_index});
+    data_links.push_back(std::make_unique<OutgoingDataLink>(*this, id));
+  }
+  return data_links;
 }
 
 void SimulatedNetwork::break_data_links(bool is_silent) {
-  if (const auto faults = std::exchange(data_link_faults_, nullptr))
-    *faults = {.loses_messages = true, .has_failed = !is_silent};
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    Link& link = (entry++)->second;
+    link.drops_output = link.is_data_link;
+    if (link.is_data_link && !is_silent) abort_link(link);
+  }
+}
+
+void SimulatedNetwork::schedule_data_link_packet(Duration time) {
+  if (std::exchange(is_data_link_send_scheduled_, true)) return;
+  timeline_.schedule_at(time, [this] { run_on_link_thread([this] { send_data_link_packet(); }); });
+}
+
+/// One packet at a time, so that those of the main links wait for no more than that.
+void SimulatedNetwork::send_data_link_packet() {
+  is_data_link_send_scheduled_ = false;
+  Link* link = take_waiting_link(waiting_data_links_, static_cast<std::size_t>(Lane::kBulk));
+  if (link == nullptr) return;
+  send_data_packet(*link);
+  schedule_data_link_packet(egress_busy_until_);
+  request_send(*link);
+}
+
+void SimulatedNetwork::run_on_link_thread(std::function<void()> function) {
+  if (cpu_.is_paused() || cpu_.is_halted()) return cpu_.post_callback(std::move(function));
+  const HeapAccount::Scope heap_scope(&cpu_.get_heap_account());
+  function();
+}
+
+void SimulatedNetwork::deliver_data_link_messages(Packet& packet, Duration read_time) {
+  for (Packet::Message& message : packet.messages) {
+    ++traffic_[get_protocol_index(message.type)].received_message_count;
+    cpu_.start_timer(read_time - timeline_.get_time(),
+                     [this, source = packet.source, message = std::move(message)]() mutable {
+                       handler_->on_message(source, message.type, std::move(message.payload));
+                     });
+  }
 }
 
 }  // namespace nudge

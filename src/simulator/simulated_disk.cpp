@@ -93,13 +93,16 @@ void SimulatedDisk::start_batch(Queue& queue) {
     const std::uint64_t file_bytes = file == volume_.files.end() ? 0 : file->second.get_size_bytes();
     size_bytes += operation.kind == Kind::kRead ? std::min(operation.size_bytes, file_bytes) : operation.size_bytes;
   }
-  cpu_.charge_loop_time((needs_sync ? profile_.sync_cpu_time : profile_.packet_cpu_time) +
-                        from_seconds(size_bytes * profile_.disk_cpu_seconds_per_byte));
+  const Duration thread_free_time =
+      cpu_.charge_thread_time(queue.thread_index, (needs_sync ? profile_.sync_cpu_time : profile_.packet_cpu_time) +
+                                                      from_seconds(size_bytes * profile_.disk_cpu_seconds_per_byte));
   const Duration transfer_time =
       scale_duration(from_seconds(size_bytes / profile_.disk_bytes_per_second), volume_.slowdown);
   Duration end_time = timeline_.get_time() + transfer_time;
   if (&queue != &get_control_queue())
     end_time = transfer_end_time_ = std::max(end_time, transfer_end_time_ + transfer_time);
+  // On one core, the callbacks wait for that time instead.
+  if (queue.thread_index != SimulatedCpu::kLoopThreadIndex) end_time = std::max(end_time, thread_free_time);
   end_time += scale_duration(needs_sync ? profile_.sync_latency : profile_.read_latency, volume_.slowdown);
   timeline_.schedule_at(end_time, [this, &queue] { finish_batch(queue); });
 }

@@ -10,8 +10,8 @@
 
 namespace nudge {
 
-/// Runs all operations of a queue as one batch with one sync. They reach the volume when the batch ends. The segments'
-/// queues share the bandwidth, and the control queue overtakes them.
+/// Each queue has a thread, and runs all its operations as one batch with one sync. They reach the volume when the
+/// batch ends. The segments' queues share the bandwidth, and the control queue overtakes them.
 class SimulatedDisk final : public VolumeReader {
  public:
   /// See DiskQueueSelector for `worker_count`.
@@ -23,7 +23,9 @@ class SimulatedDisk final : public VolumeReader {
         cpu_(cpu),
         volume_(volume),
         selector_(worker_count),
-        queues_(selector_.get_queue_count()) {}
+        queues_(selector_.get_queue_count()) {
+    for (Queue& queue : queues_) queue.thread_index = cpu.add_io_thread();
+  }
 
   [[nodiscard]] Buffer read_blocking(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   void read(const std::string& name, std::uint64_t offset, std::uint64_t size, ReadCallback callback) override;
@@ -52,6 +54,7 @@ class SimulatedDisk final : public VolumeReader {
   struct Queue {
     std::vector<Operation> waiting;
     std::vector<Operation> batch;
+    std::size_t thread_index = 0;
     Duration batch_start_time{};
     std::uint64_t enqueued_count = 0;
     std::uint64_t finished_count = 0;

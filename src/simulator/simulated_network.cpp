@@ -35,7 +35,10 @@ SimulatedNetwork::SimulatedNetwork(Fabric& fabric, MachineIndex machine, const H
       profile_(profile),
       cpu_(cpu),
       self_(self),
-      random_(self.value) {}
+      random_(self.value),
+      link_thread_indexes_(count_link_threads(cpu.get_worker_count())) {
+  for (std::size_t& index : link_thread_indexes_) index = cpu.add_io_thread();
+}
 
 void SimulatedNetwork::send(NodeId destination, Lane lane, MessageType type, BufferChain payload) {
   NUDGE_CHECK(destination != self_);
@@ -86,9 +89,7 @@ void SimulatedNetwork::send_on_address_link(LinksByAddress& links, const Address
 void SimulatedNetwork::disconnect(NodeId peer) {
   for (auto entry = links_.begin(); entry != links_.end();) {
     const Link& link = (entry++)->second;
-    if (link.peer != peer) continue;
-    fabric_.abort_link(machine_, link.machine, get_other_end(link.id), link.last_arrival_time);
-    erase_link(link.id);
+    if (link.peer == peer && !link.is_data_link) abort_link(link);
   }
 }
 
@@ -136,6 +137,7 @@ LinkHealth SimulatedNetwork::check_link_health() {
   LinkHealth health;
   const Duration now = timeline_.get_time();
   for (auto& [id, link] : links_) {
+    if (link.is_data_link) continue;
     if (!link.stall_time && now - link.last_use_time >= kKeepaliveStallDelay && !is_idle(link) &&
         (fabric_.is_blocked(machine_, link.machine) || fabric_.is_blocked(link.machine, machine_))) {
       begin_stall(link);
@@ -149,7 +151,7 @@ LinkHealth SimulatedNetwork::check_link_health() {
 std::vector<MachineIndex> SimulatedNetwork::list_peers() const {
   std::vector<MachineIndex> peers;
   for (const auto& [id, link] : links_) {
-    if (link.is_open && !is_idle(link)) peers.push_back(link.machine);
+    if (link.is_open && !link.is_data_link && !is_idle(link)) peers.push_back(link.machine);
   }
   return peers;
 }
@@ -160,7 +162,6 @@ void SimulatedNetwork::reset_traffic() {
 }
 
 void SimulatedNetwork::reset_links(MachineIndex machine) {
-  break_data_links(false);
   for (const auto& [id, link] : links_) {
     if (link.machine != machine) continue;
     fabric_.abort_link(machine_, machine, get_other_end(id));
@@ -170,13 +171,12 @@ void SimulatedNetwork::reset_links(MachineIndex machine) {
 }
 
 void SimulatedNetwork::stall_links(MachineIndex machine) {
-  break_data_links(true);
   for (auto& [id, link] : links_) link.is_input_stalled |= link.machine == machine && link.is_open;
 }
 
 void SimulatedNetwork::close_links(bool flushes) {
   for (auto& [id, link] : links_) {
-    while (flushes && link.is_open && link.queued_bytes > 0) send_data_packet(link);
+    while (flushes && link.is_open && !link.is_data_link && link.queued_bytes > 0) send_data_packet(link);
     const bool delivers_tail = flushes || random_.draw_boolean(0.5);
     fabric_.abort_link(machine_, link.machine, get_other_end(id), delivers_tail ? link.last_arrival_time : Duration());
   }
@@ -206,17 +206,17 @@ SimulatedNetwork::Link* SimulatedNetwork::open_link(NodeId peer, const Address& 
 }
 
 void SimulatedNetwork::connect_link(Link& link) {
-  ++fabric_.get_port(machine_).opened_link_count;
+  fabric_.get_port(machine_).opened_link_count += link.is_data_link ? 0 : 1;
   link.is_open = false;
   link.sent_bytes = 0;
   begin_stall(link);
   Packet packet{.kind = Packet::Kind::kConnect, .expected_destination = link.peer};
-  const Duration departure_time = charge_packet(packet) + profile_.connect_time;
+  const Duration departure_time = charge_packet(link, packet) + profile_.connect_time;
   transmit_packet(link, std::move(packet), departure_time);
 }
 
 bool SimulatedNetwork::is_idle(const Link& link) const {
-  return link.is_open && !link.stall_time && link.queued_bytes == 0 &&
+  return link.is_open && !link.is_data_link && !link.stall_time && link.queued_bytes == 0 &&
          timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout &&
          !std::ranges::binary_search(persistent_peers_, link.peer);
 }
@@ -229,8 +229,13 @@ void SimulatedNetwork::accept_link(const Packet& packet) {
   Link& link =
       links_.emplace(packet.link, Link{packet.link, packet.source_machine, packet.source, {}, true}).first->second;
   link.last_use_time = timeline_.get_time();
-  links_by_peer_.emplace(link.peer, &link);
-  transmit_packet(link, {Packet::Kind::kAccept}, charge_packet(packet));
+  link.is_data_link = packet.is_on_data_link;
+  transmit_packet(link, {Packet::Kind::kAccept}, charge_packet(link, packet));
+  if (!link.is_data_link) {
+    links_by_peer_.emplace(link.peer, &link);
+  } else if (!link_thread_indexes_.empty()) {
+    link.thread_index = link_thread_indexes_[accepted_data_link_count_++ % link_thread_indexes_.size()];
+  }
 }
 
 void SimulatedNetwork::erase_link(LinkId id) {
@@ -243,12 +248,18 @@ void SimulatedNetwork::erase_link(LinkId id) {
   if (const auto entry = links_by_peer_.find(link.peer); entry != links_by_peer_.end() && entry->second == &link) {
     links_by_peer_.erase(entry);
     for (auto& [other_id, other] : links_) {
-      if (other.peer == link.peer) links_by_peer_.emplace(link.peer, &other);
+      if (other.peer == link.peer && !other.is_data_link) links_by_peer_.emplace(link.peer, &other);
     }
   }
 }
 
+void SimulatedNetwork::abort_link(const Link& link) {
+  fabric_.abort_link(machine_, link.machine, get_other_end(link.id), link.last_arrival_time);
+  erase_link(link.id);
+}
+
 void SimulatedNetwork::fail_link(Link& link, LinkFailure failure) {
+  if (link.is_data_link) return erase_link(link.id);
   const NodeId peer = link.peer;
   const Address address = link.address;
   erase_link(link.id);
@@ -274,14 +285,18 @@ void SimulatedNetwork::request_send(Link& link) {
   if (!link.is_open || link.queued_bytes == 0 || link.unacknowledged_bytes >= get_window_bytes(link)) return;
   std::size_t lane = 0;
   while (link.lanes[lane].empty()) ++lane;
-  if (!std::exchange(link.is_waiting_to_send[lane], true)) waiting_links_[lane].push_back(link.id);
+  if (!std::exchange(link.is_waiting_to_send[lane], true))
+    (link.is_data_link ? waiting_data_links_ : waiting_links_[lane]).push_back(link.id);
+  if (link.is_data_link) return schedule_data_link_packet(egress_busy_until_);
   if (!std::exchange(is_send_scheduled_, true)) cpu_.post_callback([this] { send_waiting_packets(); });
 }
 
 void SimulatedNetwork::send_waiting_packets() {
   update_estimate();
   while (egress_busy_until_ - timeline_.get_time() < get_wire_time(profile_.max_packet_bytes)) {
-    Link* link = take_waiting_link();
+    Link* link = nullptr;
+    for (std::size_t lane = 0; lane < kLaneCount && link == nullptr; ++lane)
+      link = take_waiting_link(waiting_links_[lane], lane);
     if (link == nullptr) {
       is_send_scheduled_ = false;
       return;
@@ -293,15 +308,13 @@ void SimulatedNetwork::send_waiting_packets() {
                         [this] { cpu_.dispatch_callback([this] { send_waiting_packets(); }); });
 }
 
-SimulatedNetwork::Link* SimulatedNetwork::take_waiting_link() {
-  for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-    while (!waiting_links_[lane].empty()) {
-      Link* link = find_link(waiting_links_[lane].front());
-      waiting_links_[lane].pop_front();
-      if (link == nullptr) continue;
-      link->is_waiting_to_send[lane] = false;
-      if (link->queued_bytes > 0 && link->unacknowledged_bytes < get_window_bytes(*link)) return link;
-    }
+SimulatedNetwork::Link* SimulatedNetwork::take_waiting_link(std::deque<LinkId>& waiting_links, std::size_t lane) {
+  while (!waiting_links.empty()) {
+    Link* link = find_link(waiting_links.front());
+    waiting_links.pop_front();
+    if (link == nullptr) continue;
+    link->is_waiting_to_send[lane] = false;
+    if (link->queued_bytes > 0 && link->unacknowledged_bytes < get_window_bytes(*link)) return link;
   }
   return nullptr;
 }
@@ -327,7 +340,7 @@ void SimulatedNetwork::send_data_packet(Link& link) {
   const bool is_duplicated = random_.draw_boolean(fabric_.get_port(machine_).conditions.duplication_probability);
   egress_busy_until_ =
       std::max(egress_busy_until_, timeline_.get_time()) + get_wire_time(packet.size_bytes * (is_duplicated ? 2 : 1));
-  const Duration departure_time = std::max(egress_busy_until_, charge_packet(packet));
+  const Duration departure_time = std::max(egress_busy_until_, charge_packet(link, packet));
   measure_write(link, packet);
   transmit_packet(link, std::move(packet), departure_time);
 }
@@ -351,6 +364,7 @@ void SimulatedNetwork::transmit_packet(Link& link, Packet packet, Duration depar
   packet.link = get_other_end(link.id);
   packet.source_machine = machine_;
   packet.source = self_;
+  packet.is_on_data_link = link.is_data_link;
   Duration jitter = conditions.jitter > Duration::zero() ? random_.draw_duration(conditions.jitter) : Duration();
   if (random_.draw_boolean(profile_.late_packet_probability))
     jitter += random_.draw_duration(profile_.max_packet_delay);
@@ -404,10 +418,12 @@ void SimulatedNetwork::receive_packet(Packet packet) {
     time = std::max(time, link->last_receive_time);
     if (must_queue) link->last_receive_time = time;
   }
-  auto process = [this, packet = std::move(packet)]() mutable { process_packet(packet); };
-  if (!must_queue) return cpu_.dispatch_callback(std::move(process));
-  timeline_.schedule_at(time,
-                        [this, process = std::move(process)]() mutable { cpu_.dispatch_callback(std::move(process)); });
+  auto dispatch = [this, packet = std::move(packet)]() mutable {
+    const bool needs_loop = !packet.is_on_data_link || packet.kind == Packet::Kind::kConnect;
+    auto process = [this, packet = std::move(packet)]() mutable { process_packet(packet); };
+    needs_loop ? cpu_.dispatch_callback(std::move(process)) : run_on_link_thread(std::move(process));
+  };
+  must_queue ? timeline_.schedule_at(time, std::move(dispatch)) : dispatch();
 }
 
 void SimulatedNetwork::process_packet(Packet& packet) {
@@ -420,12 +436,12 @@ void SimulatedNetwork::process_packet(Packet& packet) {
   } else if (link == nullptr) {
     fabric_.abort_link(machine_, packet.source_machine, get_other_end(packet.link));
   } else if (packet.kind == Packet::Kind::kAccept) {
-    charge_packet(packet);
+    charge_packet(*link, packet);
     link->stall_time.reset();
     link->is_open = true;
     if (!link->lost_packets.empty()) begin_stall(*link);
     link->peer = packet.source;
-    links_by_peer_.emplace(link->peer, link);
+    if (!link->is_data_link) links_by_peer_.emplace(link->peer, link);
     request_send(*link);
   } else {
     process_data(*link, packet);
@@ -438,7 +454,7 @@ void SimulatedNetwork::process_data(Link& link, Packet& packet) {
     link.unacknowledged_bytes -= std::min<std::uint64_t>(packet.credit_bytes, link.unacknowledged_bytes);
     return request_send(link);
   }
-  const Duration read_time = charge_packet(packet);
+  const Duration read_time = charge_packet(link, packet);
   estimator_.record_read(packet.size_bytes);
   if (!packet.messages.empty()) estimator_.record_message();
   if (timeline_.get_time() - link.last_use_time >= kIdleLinkTimeout) link.sent_bytes = 0;
@@ -447,6 +463,7 @@ void SimulatedNetwork::process_data(Link& link, Packet& packet) {
   if (link.uncredited_bytes >= profile_.max_packet_bytes) {
     transmit_packet(link, {.credit_bytes = std::exchange(link.uncredited_bytes, 0)}, read_time);
   }
+  if (link.is_data_link) return deliver_data_link_messages(packet, read_time);
   for (Packet::Message& message : packet.messages) {
     if (handler_ == nullptr || cpu_.is_halted()) return;
     ++use_protocol(link, message.type).received_message_count;
@@ -457,7 +474,7 @@ void SimulatedNetwork::process_data(Link& link, Packet& packet) {
 
 ProtocolTraffic& SimulatedNetwork::use_protocol(Link& link, MessageType type) {
   const std::size_t index = get_protocol_index(type);
-  traffic_[index].peer_count += link.used_protocols[index] ? 0 : 1;
+  traffic_[index].peer_count += link.is_data_link || link.used_protocols[index] ? 0 : 1;
   link.used_protocols[index] = true;
   return traffic_[index];
 }
@@ -469,10 +486,10 @@ Duration SimulatedNetwork::get_cpu_time(const Packet& packet) const {
          from_seconds(packet.size_bytes * profile_.link_cpu_seconds_per_byte);
 }
 
-Duration SimulatedNetwork::charge_packet(const Packet& packet) {
+Duration SimulatedNetwork::charge_packet(const Link& link, const Packet& packet) {
   const Duration cpu_time = get_cpu_time(packet);
   traffic_[get_protocol_index(packet.first_type)].cpu_time += cpu_time;
-  return cpu_.charge_loop_time(cpu_time);
+  return cpu_.charge_thread_time(link.thread_index, cpu_time);
 }
 
 Duration SimulatedNetwork::get_wire_time(std::uint64_t size_bytes) const {

@@ -32,7 +32,7 @@ class SimulatedNetwork final : public Network {
   void announce_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) override;
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
-  /// Each delays its messages by a random time, so that they overtake each other, and then uses the ordinary link.
+  /// Each is a connection of its own, whose packets are charged to a link thread at both ends.
   [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override;
@@ -50,18 +50,13 @@ class SimulatedNetwork final : public Network {
   /// Nothing arrives any more on the open links with `machine`, and its kernel notices nothing, as behind a stuck
   /// proxy.
   void stall_links(MachineIndex machine);
-  /// The data links that exist lose their messages from now on. Unless `is_silent`, they also report a failure.
+  /// This node's outgoing data links lose their messages from now on. Unless `is_silent`, they also report a failure.
   void break_data_links(bool is_silent);
   /// Ends all links. With `flushes`, the messages queued on open links are sent first.
   void close_links(bool flushes);
 
  private:
-  class DelayingLink;
-  /// Shared by the data links that were opened since the last break_data_links.
-  struct DataLinkFaults {
-    bool loses_messages = false;
-    bool has_failed = false;
-  };
+  class OutgoingDataLink;
   struct QueuedMessage {
     Packet::Message message;
     std::uint64_t unsent_bytes;
@@ -73,8 +68,11 @@ class SimulatedNetwork final : public Network {
     Address address;  ///< Empty if the peer connected.
     bool is_open = false;
     bool is_input_stalled = false;
+    bool is_data_link = false;
+    bool drops_output = false;  ///< See break_data_links.
+    std::size_t thread_index = SimulatedCpu::kLoopThreadIndex;
     std::array<std::list<QueuedMessage>, kLaneCount> lanes;
-    std::array<bool, kLaneCount> is_waiting_to_send{};  ///< Listed in `waiting_links_`.
+    std::array<bool, kLaneCount> is_waiting_to_send{};  ///< Listed in `waiting_links_` or `waiting_data_links_`.
     std::uint64_t queued_bytes = 0;
     std::uint64_t unacknowledged_bytes = 0;
     std::uint64_t uncredited_bytes = 0;  ///< Received and not yet reported to the sender.
@@ -102,12 +100,15 @@ class SimulatedNetwork final : public Network {
   [[nodiscard]] bool is_idle(const Link& link) const;
   void accept_link(const Packet& packet);
   void erase_link(LinkId id);
+  /// Also resets its other end.
+  void abort_link(const Link& link);
   void fail_link(Link& link, LinkFailure failure);
 
   void enqueue_message(Link& link, Lane lane, MessageType type, BufferChain payload);
   void request_send(Link& link);
   void send_waiting_packets();
-  [[nodiscard]] Link* take_waiting_link();
+  /// Null if none of `waiting_links`, which are those of `lane`, can send.
+  [[nodiscard]] Link* take_waiting_link(std::deque<LinkId>& waiting_links, std::size_t lane);
   void send_data_packet(Link& link);
   void transmit_packet(Link& link, Packet packet, Duration departure_time);
   void begin_stall(Link& link);
@@ -120,9 +121,16 @@ class SimulatedNetwork final : public Network {
   void update_estimate();
   void measure_write(Link& link, const Packet& packet);
   [[nodiscard]] Duration get_cpu_time(const Packet& packet) const;
-  Duration charge_packet(const Packet& packet);
+  Duration charge_packet(const Link& link, const Packet& packet);
   [[nodiscard]] Duration get_wire_time(std::uint64_t size_bytes) const;
   [[nodiscard]] std::uint64_t get_window_bytes(const Link& link) const;
+
+  // In simulated_data_link.cpp. Link threads do not wait for the event loop.
+  void schedule_data_link_packet(Duration time);
+  void send_data_link_packet();
+  /// Runs `function` now, or once the process is no longer paused.
+  void run_on_link_thread(std::function<void()> function);
+  void deliver_data_link_messages(Packet& packet, Duration read_time);
 
   Fabric& fabric_;
   MachineIndex machine_;
@@ -138,11 +146,14 @@ class SimulatedNetwork final : public Network {
   LinksByAddress retry_links_;  ///< The additional ones of announce_to_address.
   std::array<std::deque<LinkId>, kLaneCount> waiting_links_;
   bool is_send_scheduled_ = false;
+  std::vector<std::size_t> link_thread_indexes_;
+  std::size_t accepted_data_link_count_ = 0;
+  std::deque<LinkId> waiting_data_links_;
+  bool is_data_link_send_scheduled_ = false;
   Duration egress_busy_until_{};
   Duration ingress_busy_until_{};
   std::vector<NodeId> persistent_peers_;
   LinkEstimator estimator_{&cpu_, count_link_threads(cpu_.get_worker_count())};
-  std::shared_ptr<DataLinkFaults> data_link_faults_;
   LinkEstimate estimate_ = estimator_.get_estimate();
   MachineTraffic traffic_;
 };
