@@ -24,8 +24,8 @@ constexpr double kMaxOperandValue = std::numeric_limits<double>::max();
 }
 
 /// Sets `output` to `factor` times `input`. Returns false if a result is not a valid operand.
-NUDGE_VECTOR_LOOPS bool scale_row(double factor, std::span<const double> input, double min_value,
-                                  double* __restrict output) {
+NUDGE_VECTOR_LOOPS bool scale_operand(double factor, std::span<const double> input, double min_value,
+                                      double* __restrict output) {
   std::size_t valid_count = 0;
   for (std::size_t i = 0; i < input.size(); ++i) {
     output[i] = factor * input[i];
@@ -190,19 +190,15 @@ void CollectiveOperation::load_operand(const PatchStage& stage, const TaskContex
     return Error(fmt::format("{} of '{}' is {:g} at index ({}), but must be finite{}", role, name, value / scale,
                              fmt::join(cell, ", "), is_nonnegative ? " and at least 0" : ""));
   };
-  const int row_size = target.extents[0];
+  const std::size_t count = count_elements(target.extents);
   if (!operand.values) {
     if (!is_valid(factor)) throw create_error(factor, {});
-    return for_each_row(target.extents, [&](const Index& row) { std::fill_n(&target[row], row_size, factor); });
+    std::fill_n(target.origin, count, factor);
+    return;
   }
-  const auto [field, component] = *operand.values;
-  const ConstArray source = view_component(
-      view_field(stage.program.fields[field.index], task.read_block(get_current_block(field))), component, {});
-  for_each_row(target.extents, [&](const Index& row) {
-    double* output = &target[row];
-    if (scale_row(factor, std::span(&source[row], row_size), min_value, output)) return;
-    const double* invalid = std::find_if_not(output, output + row_size, is_valid);
-    throw create_error(*invalid, shift_index(row, 0, static_cast<int>(invalid - output)));
+  if (scale_operand(factor, read_component(stage, task, *operand.values), min_value, target.origin)) return;
+  Box{{}, target.extents}.for_each_index([&](const Index& cell) {
+    if (!is_valid(target[cell])) throw create_error(target[cell], cell);
   });
 }
 

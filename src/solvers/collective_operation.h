@@ -29,8 +29,8 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] bool can_prefetch() const final { return false; }
 
   [[nodiscard]] const PatchGrid& get_grid() const { return grid_; }
-  /// Sets `target`, which has the extents of the operand's field, to `scale` times `operand`. Throws Error that names
-  /// `role` if a value is not finite, or is negative although `is_nonnegative`.
+  /// Sets `target`, which is dense and has the extents of the operand's field, to `scale` times `operand`. Throws Error
+  /// that names `role` if a value is not finite, or is negative although `is_nonnegative`.
   void load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role, const Operand& operand,
                     const MutableArray& target, double scale = 1, bool is_nonnegative = false) const;
   /// Probes the wall function of the result field beyond cell (p, q) of a side. Throws Error unless it is affine.

@@ -48,11 +48,6 @@ NUDGE_VECTOR_LOOPS void substitute_row(std::ptrdiff_t count, const double* inver
   }
 }
 
-void expand_values(std::span<const double> values, std::size_t count, double* output) {
-  if (values.size() == 1) std::fill_n(output, count, values.front());
-  if (values.size() > 1) std::ranges::copy(values, output);
-}
-
 void join_sides(std::span<const double> lower, std::span<const double> upper, std::size_t count, double* output) {
   if (lower.size() == 1 && upper.size() == 1) {
     std::fill_n(output, count, combine_in_series(lower.front(), upper.front()));
@@ -162,6 +157,11 @@ ConductingEnds::ConductingEnds(ArrayUnpacker& record)
   }
 }
 
+void ConductingEnds::expand_values(std::span<const double> values, std::size_t count, double* output) {
+  if (values.size() == 1) std::fill_n(output, count, values.front());
+  if (values.size() > 1) std::ranges::copy(values, output);
+}
+
 void ConductingEnds::convert_to_line_ends(std::span<LineEnd> ends) const {
   const std::size_t line_count = ends.size() / 2;
   for (const std::size_t side : {0, 1}) {
@@ -174,14 +174,31 @@ void ConductingEnds::convert_to_line_ends(std::span<LineEnd> ends) const {
   }
 }
 
+ConductingEnds take_conducting_ends(GatheredRecord& record) {
+  ArrayUnpacker arrays(record.bytes);
+  const ConductingEnds ends(arrays);
+  record.bytes = arrays.get_unread_bytes();
+  return ends;
+}
+
+std::vector<GatheredLink> match_end_links(std::span<const GatheredRecord> records, AxisSet axes) {
+  std::map<PatchId, PatchId> first_patches;
+  for (GatheredRecord record : records) {
+    const auto [first, last] = take_conducting_ends(record).end_patches;
+    if (first != last) first_patches.emplace(last, first);
+  }
+  return match_links(records, axes, first_patches);
+}
+
 LineChain::LineChain(std::string_view name, std::span<const ConductingEnds> patches, std::span<const std::size_t> run,
                      std::size_t line_count)
     : storage_({static_cast<int>(ConductingLines::count_values(get_chain_layout(run.size(), line_count))), 1, 1}),
       values_(get_chain_layout(run.size(), line_count).extents),
       lines_(storage_.get_values(), get_chain_layout(run.size(), line_count)) {
   const std::span<double> values = values_.get_values();
-  expand_values(patches[run.front()].outer_conductances[0], line_count, lines_.conductances_);
-  expand_values(patches[run.back()].outer_conductances[1], line_count, lines_.conductances_ + values.size());
+  ConductingEnds::expand_values(patches[run.front()].outer_conductances[0], line_count, lines_.conductances_);
+  ConductingEnds::expand_values(patches[run.back()].outer_conductances[1], line_count,
+                                lines_.conductances_ + values.size());
   for (std::size_t index = 0; index < run.size(); ++index) {
     const ConductingEnds& ends = patches[run[index]];
     const std::size_t row = 2 * index * line_count;
@@ -189,10 +206,10 @@ LineChain::LineChain(std::string_view name, std::span<const ConductingEnds> patc
       join_sides(patches[run[index - 1]].outer_conductances[1], ends.outer_conductances[0], line_count,
                  lines_.conductances_ + row);
     }
-    expand_values(ends.inner_conductances, line_count, lines_.conductances_ + row + line_count);
+    ConductingEnds::expand_values(ends.inner_conductances, line_count, lines_.conductances_ + row + line_count);
     for (const std::size_t side : {0, 1}) {
-      expand_values(ends.row_sums[side], line_count, lines_.row_sums_ + row + side * line_count);
-      expand_values(ends.sources[side], line_count, &values[row + side * line_count]);
+      ConductingEnds::expand_values(ends.row_sums[side], line_count, lines_.row_sums_ + row + side * line_count);
+      ConductingEnds::expand_values(ends.sources[side], line_count, &values[row + side * line_count]);
     }
   }
   lines_.eliminate_inner_cells(name);
@@ -250,11 +267,7 @@ std::vector<double> solve_line_chains(std::string_view name, std::size_t line_co
   }
   std::vector<ConductingEnds> patches;
   patches.reserve(records.size());
-  for (GatheredRecord& record : records) {
-    ArrayUnpacker arrays(record.bytes);
-    patches.emplace_back(arrays);
-    record.bytes = arrays.get_unread_bytes();
-  }
+  for (GatheredRecord& record : records) patches.push_back(take_conducting_ends(record));
   std::vector<double> replies(2 * line_count * records.size());
   for (const std::vector<std::size_t>& run : list_runs(successors)) {
     LineChain chain(name, patches, run, line_count);

@@ -74,6 +74,8 @@ struct ConductingEnds {
   [[nodiscard]] static double get_value(std::span<const double> values, std::size_t line) {
     return values[values.size() == 1 ? 0 : line];
   }
+  /// Writes the get_value of `count` lines.
+  static void expand_values(std::span<const double> values, std::size_t count, double* output);
   /// `ends` has two elements per line.
   void convert_to_line_ends(std::span<LineEnd> ends) const;
 
@@ -85,6 +87,11 @@ struct ConductingEnds {
   std::array<std::span<const double>, 2> outer_conductances;  ///< To the patch's side, or 0 at a wall.
   std::array<std::span<const double>, 2> sources;
 };
+
+/// Removes the first ConductingEnds from `record`.
+ConductingEnds take_conducting_ends(GatheredRecord& record);
+/// As match_links, for records that start with ConductingEnds.
+[[nodiscard]] std::vector<GatheredLink> match_end_links(std::span<const GatheredRecord> records, AxisSet axes);
 
 /// The ends of the lines of consecutive patches, as lines with two cells per patch.
 class LineChain {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "solvers/problem_properties.h"
 #include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
@@ -58,15 +59,36 @@ std::vector<std::pair<PatchId, ArrayPacker>> MergedLines::pack_records() const {
 }
 
 std::vector<std::vector<double>> MergedLines::split_replies(std::span<ArrayUnpacker> replies) {
-  const ScopedTrapMask trap_mask;
-  std::vector arrays(ends_.size(), std::vector<double>(2 * line_count_ * ends_.front().size()));
-  for (std::size_t index = 0; index < runs_.size(); ++index) {
-    for (std::size_t system = 0; system < arrays.size(); ++system) {
-      chains_[index][system].set_ends(replies[index].read_array());
-      chains_[index][system].write_replies(runs_[index], arrays[system]);
-    }
+  std::vector<std::vector<double>> arrays;
+  for (std::size_t system = 0; system < ends_.size(); ++system) {
+    std::vector<double> system_replies;
+    for (ArrayUnpacker& reply : replies) append_values(system_replies, reply.read_array());
+    arrays.push_back(split_replies(system, system_replies));
   }
   return arrays;
+}
+
+std::vector<double> MergedLines::split_replies(std::size_t system, std::span<const double> replies) {
+  const ScopedTrapMask trap_mask;
+  std::vector<double> values(2 * line_count_ * ends_[system].size());
+  for (std::size_t index = 0; index < runs_.size(); ++index) {
+    chains_[index][system].set_ends(take_prefix(replies, 2 * line_count_));
+    chains_[index][system].write_replies(runs_[index], values);
+  }
+  return values;
+}
+
+SolutionBounds MergedLines::find_bounds(std::size_t system) const {
+  SolutionBounds bounds;
+  std::vector<double> row_sums(line_count_), sources(line_count_);
+  for (const ConductingEnds& ends : ends_[system]) {
+    for (const int side : {0, 1}) {
+      ConductingEnds::expand_values(ends.row_sums[side], line_count_, row_sums.data());
+      ConductingEnds::expand_values(ends.sources[side], line_count_, sources.data());
+      bounds.add_bounds(find_solution_bounds(row_sums, sources));
+    }
+  }
+  return bounds;
 }
 
 }  // namespace nudge::mesh

@@ -15,6 +15,10 @@ class MergedLines {
   [[nodiscard]] std::vector<std::pair<PatchId, ArrayPacker>> pack_records() const;
   /// Turns the replies to those records into the arrays for GatherTree::send_replies.
   [[nodiscard]] std::vector<std::vector<double>> split_replies(std::span<ArrayUnpacker> replies);
+  /// For one system, whose `replies` follow each other.
+  [[nodiscard]] std::vector<double> split_replies(std::size_t system, std::span<const double> replies);
+  /// Those of the ends of all records. The merged ends have narrower ones.
+  [[nodiscard]] SolutionBounds find_bounds(std::size_t system) const;
 
  private:
   std::size_t line_count_;

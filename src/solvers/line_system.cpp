@@ -3,8 +3,8 @@
 #include <cmath>
 #include <optional>
 
-#include "solvers/conducting_lines.h"
 #include "solvers/gmres.h"
+#include "solvers/line_merging.h"
 #include "solvers/line_rotation_system.h"
 #include "solvers/root_partition.h"
 #include "solvers/trap_mask.h"
@@ -32,8 +32,14 @@ constexpr double kResidualRoundingError = 4 * std::numeric_limits<double>::epsil
 class LineSystem {
  public:
   LineSystem(std::string_view name, const Topology& topology, const PatchGrid& grid, OuterCoupling coupling,
-             std::span<GatheredRecord> records, std::vector<GatheredLink> links, const LineScheme& scheme)
-      : name_(name), grid_(grid), scheme_(scheme), refined_axes_(get_refined_axes(topology)), links_(std::move(links)) {
+             std::span<GatheredRecord> records, std::vector<GatheredLink> links, const LineScheme& scheme,
+             const std::optional<SolutionBounds>& input_bounds = {})
+      : name_(name),
+        grid_(grid),
+        scheme_(scheme),
+        input_bounds_(input_bounds),
+        refined_axes_(get_refined_axes(topology)),
+        links_(std::move(links)) {
     std::vector<double> outer_coefficients;
     std::vector<ReducedCell>& cells = elimination_.cells;
     LineGraph graph;
@@ -107,6 +113,7 @@ class LineSystem {
   }
 
   [[nodiscard]] std::optional<SolutionBounds> collect_bounds() const {
+    if (input_bounds_) return input_bounds_->has_finite_bound() ? input_bounds_ : std::nullopt;
     SolutionBounds bounds;
     elimination_.for_each_cell([&](int cell) {
       const double sign = std::copysign(1.0, elimination_.cells[cell].diagonal);
@@ -365,6 +372,7 @@ class LineSystem {
   std::string_view name_;
   PatchGrid grid_;
   LineScheme scheme_;
+  std::optional<SolutionBounds> input_bounds_;  ///< Of the equations before they were merged.
   AxisSet refined_axes_;
   std::vector<GatheredLink> links_;
   LineElimination elimination_;
@@ -386,19 +394,29 @@ class LineSystem {
 LineSolution solve_line_system(std::string_view name, const Topology& topology, const PatchGrid& grid,
                                OuterCoupling coupling, std::span<GatheredRecord> records, const LineScheme& scheme) {
   const ScopedTrapMask trap_mask;
-  std::map<PatchId, PatchId> first_patches;
-  for (const GatheredRecord& record : records.first(coupling == OuterCoupling::kToFace ? records.size() : 0)) {
-    ArrayUnpacker arrays(record.bytes);
-    const auto [first, last] = ConductingEnds(arrays).end_patches;
-    if (first != last) first_patches.emplace(last, first);
-  }
-  std::vector<GatheredLink> links = match_links(records, grid.axes, first_patches);
+  const bool is_conducting = coupling == OuterCoupling::kToFace;
+  std::vector<GatheredLink> links =
+      is_conducting ? match_end_links(records, grid.axes) : match_links(records, grid.axes);
   const bool has_level_faces = std::ranges::any_of(links, &Link::is_finer, &GatheredLink::link);
-  const bool has_branches = has_level_faces && (get_refined_axes(topology) & ~grid.axes).any();
-  LineSolution solution =
-      coupling == OuterCoupling::kToFace && !has_branches
-          ? LineSolution{solve_line_chains(name, count_elements(grid.get_profile_extents()), links, records)}
-          : LineSystem(name, topology, grid, coupling, records, std::move(links), scheme).compute_solution();
+  LineSolution solution;
+  if (!is_conducting) {
+    solution = LineSystem(name, topology, grid, coupling, records, std::move(links), scheme).compute_solution();
+  } else if (!has_level_faces || (get_refined_axes(topology) & ~grid.axes).none()) {
+    solution.replies = solve_line_chains(name, count_elements(grid.get_profile_extents()), links, records);
+  } else {
+    // LineSystem takes one cell at a time, so it gets only the ends next to walls and to other levels.
+    MergedLines lines({&name, 1}, grid, records);
+    const auto packed_records = lines.pack_records();
+    std::vector<GatheredRecord> merged_records;
+    for (const auto& [patch, record] : packed_records) merged_records.push_back({patch, 0, record.get_bytes()});
+    const bool uses_bounds =
+        scheme.interpolation == LevelInterpolation::kLimited || scheme.interpolation == LevelInterpolation::kShared;
+    solution = LineSystem(name, topology, grid, coupling, merged_records, match_end_links(merged_records, grid.axes),
+                          scheme, uses_bounds ? lines.find_bounds(0) : kNoBounds)
+                   .compute_solution();
+    solution.replies = lines.split_replies(0, solution.replies);
+    for (GatheredRecord& record : records) take_conducting_ends(record);
+  }
   solution.has_level_faces = has_level_faces;
   return solution;
 }
