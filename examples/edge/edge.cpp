@@ -41,23 +41,21 @@ struct Face {
   [[nodiscard]] double get_mean_pressure(const InputView& u) const {
     return 0.5 * (get_pressure(u, lower) + get_pressure(u, upper));
   }
-  /// The mean difference per cell along the other perpendicular axis. z wraps around, as there are no corner ghosts.
+  /// Four times the mean difference per cell along the other perpendicular axis. z wraps around, as there are no
+  /// corner ghosts.
   [[nodiscard]] double get_cross_difference(const auto& get_value, int z_count) const {
     const auto get_neighbor = [&](const Index& cell, int distance) {
       const auto [i, j, k] = shift_index(cell, 2 - axis, distance);
-      return get_value(Index{i, j, (k + z_count) % z_count});
+      return get_value(Index{i, j, k + (k < 0 ? z_count : 0) - (k >= z_count ? z_count : 0)});
     };
-    return (get_neighbor(lower, 1) - get_neighbor(lower, -1) + (get_neighbor(upper, 1) - get_neighbor(upper, -1))) / 4;
+    return get_neighbor(lower, 1) - get_neighbor(lower, -1) + (get_neighbor(upper, 1) - get_neighbor(upper, -1));
   }
-  /// What third-order upwinding adds to a centered flux, per unit of speed.
-  [[nodiscard]] double get_dissipation(const InputView& u, int component) const {
-    return (u(shift_index(upper, axis, 1), component) - u(shift_index(lower, axis, -1), component) -
-            3 * get_difference(u, component)) /
-           12;
+  /// Of the second cells from the face.
+  [[nodiscard]] double get_outer_sum(const InputView& u, int component) const {
+    return u(shift_index(upper, axis, 1), component) + u(shift_index(lower, axis, -1), component);
   }
-  [[nodiscard]] double get_upwind_flux(const InputView& u, int component, double speed) const {
-    const double outer_sum = u(shift_index(upper, axis, 1), component) + u(shift_index(lower, axis, -1), component);
-    return speed * (14 * get_mean(u, component) - outer_sum) / 12 + std::abs(speed) * get_dissipation(u, component);
+  [[nodiscard]] double get_outer_difference(const InputView& u, int component) const {
+    return u(shift_index(upper, axis, 1), component) - u(shift_index(lower, axis, -1), component);
   }
 
   Index upper;
@@ -168,7 +166,7 @@ struct Model {
       return *g.get_address(cell, kLength) * *phi.get_address(cell);
     };
     return face.get_cross_difference(get_stream_function, geometry.patch_shape[2]) *
-           ((face.axis - 1) / geometry.cell_size[2 - face.axis]);
+           (0.25 * (face.axis - 1) / geometry.cell_size[2 - face.axis]);
   }
 
   void limit_timestep(Region& region) const {
@@ -210,16 +208,22 @@ struct Model {
     const PatchGeometry geometry = region.get_geometry();
     const double gradient = settings.background_gradient;
     const double normal_speed = settings.diffusivity / geometry.cell_size[Axis],
-                 cross_speed = settings.diffusivity / geometry.cell_size[2 - Axis];
+                 cross_speed = 0.25 * settings.diffusivity / geometry.cell_size[2 - Axis];
     region.for_each_face(Axis, [&](const Index& index) {
       const Face face(index, Axis);
       const double tilt = settings.grid.get_tilt(geometry.get_cell_center(index)[1]);
       const double drift = get_drift(phi, g, geometry, face), length = face.get_mean(g, kLength);
+      // The weights of third-order upwinding and of diffusion, which all components share.
+      const double outer_weight = drift * (1.0 / 12), dissipation = std::abs(outer_weight);
+      const double normal_weight = 3 * dissipation + (Axis == 0 ? 1 : 1 + tilt * tilt) * normal_speed * length;
+      const double cross_weight = tilt * cross_speed * length;
       const auto get_flux = [&](int component) {
         const auto get_value = [&](const Index& cell) { return *u.get_address(cell, component); };
-        const double diffusion = tilt * cross_speed * face.get_cross_difference(get_value, geometry.patch_shape[2]) -
-                                 (Axis == 0 ? 1 : 1 + tilt * tilt) * normal_speed * face.get_difference(u, component);
-        return face.get_upwind_flux(u, component, drift) + length * diffusion;
+        const double inner_sum = u(face.lower, component) + u(face.upper, component);
+        return outer_weight * (7 * inner_sum - face.get_outer_sum(u, component)) +
+               (dissipation * face.get_outer_difference(u, component) -
+                normal_weight * face.get_difference(u, component)) +
+               cross_weight * face.get_cross_difference(get_value, geometry.patch_shape[2]);
       };
       // g++ would not unroll so long a loop over the components, and the loop over the faces would not vectorize.
       Plasma fluxes{get_flux(kDensity), get_flux(kVorticity), get_flux(kVelocity), get_flux(kTemperature),
@@ -234,20 +238,22 @@ struct Model {
 
   void compute_parallel_flux(Field input, Region& region, const OutputView& flux) const {
     const InputView u = region.read(input), phi = region.read(potential);
-    const double electron_mass = settings.electron_mass;
+    const double inverse_mass = 1 / settings.electron_mass;
     region.for_each_face(kParallelAxis, [&](const Index& index) {
       const Face face(index, kParallelAxis);
       const double v = face.get_mean(u, kVelocity), current = face.get_mean(u, kCurrent),
                    pressure = face.get_mean_pressure(u);
-      const double speed = std::abs(v) + get_sound_speed(face.get_mean(u, kTemperature));
+      // That of third-order upwinding.
+      const double dissipation = (std::abs(v) + get_sound_speed(face.get_mean(u, kTemperature))) * (1.0 / 12);
       const auto set_flux = [&](int component, double centered_flux) {
-        flux(index, component) = centered_flux + speed * face.get_dissipation(u, component);
+        flux(index, component) = centered_flux + dissipation * (face.get_outer_difference(u, component) -
+                                                                3 * face.get_difference(u, component));
       };
       set_flux(kDensity, face.get_mean(u, kDensity) * v - current);
       set_flux(kVorticity, -current);
       set_flux(kVelocity, 0.5 * v * v + pressure);
       set_flux(kTemperature, face.get_mean(u, kTemperature) * v);
-      set_flux(kCurrent, (face.get_mean(phi) - pressure) / electron_mass);
+      set_flux(kCurrent, (face.get_mean(phi) - pressure) * inverse_mass);
     });
   }
 
@@ -269,13 +275,16 @@ struct Model {
       const double rate = sources.get_value(cell, kCurrent) - collision_rate * u(cell, kCurrent);
       output(cell, kCurrent) = advanced(cell, kCurrent) + stage_length * rate;
     });
-    const double particle_rate = region.reduce_cells(nudge::Sum{}, [&](const Index& cell) {
-      const Point center = geometry.get_cell_center(cell);
-      const double inflow = g(cell, kLength) * sources.get_value(cell, kDensity);
-      if (center[1] > dy && center[1] < 1 - dy) return inflow;
-      return inflow -
-             (u(cell, kDensity) * get_sound_speed(u(cell, kTemperature)) - get_sheath_current(u, phi, cell)) / dy;
-    });
+    double particle_rate = region.reduce_cells(
+        nudge::Sum{}, [&](const Index& cell) { return g(cell, kLength) * sources.get_value(cell, kDensity); });
+    for (const int row : {0, geometry.patch_shape[1] - 1}) {
+      if (const double y = geometry.get_cell_center({0, row, 0})[1]; y > dy && y < 1 - dy) continue;
+      Box{{0, row, 0}, {geometry.patch_shape[0], row + 1, geometry.patch_shape[2]}}.for_each_index(
+          [&](const Index& cell) {
+            particle_rate -=
+                (u(cell, kDensity) * get_sound_speed(u(cell, kTemperature)) - get_sheath_current(u, phi, cell)) / dy;
+          });
+    }
     region.contribute(particles_added, kStageShares[stage] * step_length * particle_rate * geometry.get_cell_volume());
   }
 
@@ -358,11 +367,12 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   add_shift({input, kVorticity}, -1);
   simulation.add_elliptic_solve("potential", {.solution = potential, .source = {potential, 0, -1.0}, .axes = {0, 2}});
   add_shift(potential, 1);
+  const GhostSelection perpendicular_ghosts{.widths = Index{1, 0, 1}};
   if (stage == 0) {
     simulation.add_kernel("timestep", bind_kernel<&Model::limit_timestep>(model))
         .reads_local(input)
-        .reads(potential)
-        .reads(metric)
+        .reads(potential, perpendicular_ghosts)
+        .reads(metric, perpendicular_ghosts)
         .contributes(model->dt);
   }
   const auto compute_flux = [=](Region& region, int axis, const OutputView& flux) {
@@ -372,7 +382,7 @@ void add_stage(SimulationBase& simulation, const std::shared_ptr<const Model>& m
   };
   simulation.add_flux_update("transport", model->state, model->dt, compute_flux, {input, output, kStageWeights[stage]})
       .reads(potential)
-      .reads(metric);
+      .reads(metric, perpendicular_ghosts);
   KernelBuilder sources = simulation.add_kernel("sources", bind_kernel<&Model::add_sources>(model, stage, output));
   for (const Field field : {input, output, potential, metric}) sources.reads_local(field);
   sources.writes(output).awaits(model->dt).contributes(model->particles_added);
@@ -393,7 +403,7 @@ SimulationBase create_simulation(const Settings& settings) {
       .writes(model->temperature);
   simulation.add_kernel("prepare_conduction", bind_kernel<&Model::prepare_conduction>(model))
       .reads(model->temperature, {.widths = Index{0, 1, 0}})
-      .reads(metric)
+      .reads(metric, {.widths = Index{0, 1, 0}})
       .writes(heat)
       .writes(model->conductance)
       .awaits(model->dt);
