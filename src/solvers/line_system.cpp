@@ -408,6 +408,7 @@ LineSolution solve_line_system(std::string_view name, const Topology& topology, 
     MergedLines lines({&name, 1}, grid, records);
     const auto packed_records = lines.pack_records();
     std::vector<GatheredRecord> merged_records;
+    merged_records.reserve(packed_records.size());
     for (const auto& [patch, record] : packed_records) merged_records.push_back({patch, 0, record.get_bytes()});
     const bool uses_bounds =
         scheme.interpolation == LevelInterpolation::kLimited || scheme.interpolation == LevelInterpolation::kShared;
