@@ -23,4 +23,8 @@ if(AMReX_FOUND)
     target_compile_definitions(${name} PRIVATE NDEBUG)
     target_link_libraries(${name} PRIVATE AMReX::amrex_$<IF:$<IN_LIST:${name},amrex_poisson$<SEMICOLON>amrex_neutrals>,2,3>d)
   endforeach()
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+    # With g++ 12 at -O3 and AVX-512, AMReX's Redistribute loses particles.
+    target_compile_options(amrex_neutrals PRIVATE -mno-avx512f)
+  endif()
 endif()

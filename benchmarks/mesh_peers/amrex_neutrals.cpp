@@ -82,6 +82,9 @@ void fill_ghosts(amrex::MultiFab& field, const amrex::Geometry& geometry) {
 }
 
 void run_steps(const Settings& settings) {
+  // As in Nudge's report, the time includes the initial state.
+  amrex::ParallelDescriptor::Barrier();
+  const double start_s = amrex::second();
   const amrex::Box domain({0, 0}, {settings.cells - 1, settings.cells - 1});
   const amrex::Geometry geometry(domain, amrex::RealBox({0, 0}, {1, 1}), 0, {0, 1});
   const amrex::BoxArray boxes = amrex::BoxArray(domain).maxSize(settings.patch_cells);
@@ -142,7 +145,9 @@ void run_steps(const Settings& settings) {
     neutrals.SetParticleDistributionMap(0, ranks);
     neutrals.Redistribute();
   }
-  amrex::Print() << "particles " << neutrals.TotalNumberOfParticles() << " mass " << mass << "\n";
+  const double wall_s = amrex::second() - start_s;
+  amrex::Print().SetPrecision(15) << R"({"wall_s": )" << wall_s << R"(, "mass": )" << mass << R"(, "neutral_count": )"
+                                  << neutrals.TotalNumberOfParticles() << "}\n";
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ namespace {
 constexpr std::uint64_t kMaxVerifiedChunksPerBlock = 4;
 constexpr std::uint64_t kMaxVerifiedBytesPerStep = 1 << 20;
 
+void clear_bytes(MutableBytes bytes) { std::fill_n(bytes.data(), bytes.size(), std::byte{}); }
+
 /// PatchEditor::read_block declares nothing, so any block may have been changed through it.
 void verify_all_blocks(const Application& application, const PatchState& state) {
   for (BlockId block = 0; block < state.get_block_count(); ++block) {
@@ -55,6 +57,7 @@ void PatchExecution::begin_stage(const Application& application) {
 
 void PatchExecution::adopt_decoded(const Application& application) {
   state_.adopt_decoded();
+  unpack_block_pieces();
   if (!has_stage_) return;
   build_graph(application);
   if (is_task_done_.size() != graph_.get_tasks().size() || messages_.size() != graph_.get_receives().size() ||
@@ -181,10 +184,13 @@ void PatchExecution::prepare_task(TaskIndex task) {
     const std::lock_guard guard(scratch_mutex_);
     if (is_allocated.load(std::memory_order_relaxed) != 0) continue;
     // resize_block keeps the bytes that the block has.
-    if (scratch.creator != StageGraph::kNoIndex)
-      state_.exchange_block_data(scratch.block, Buffer::allocate(scratch.size_bytes));
-    state_.resize_block(scratch.block, scratch.size_bytes, Lifetime::kStep);
+    state_.exchange_block_data(scratch.block, Buffer::allocate(scratch.size_bytes));
+    const MutableBytes bytes = state_.resize_block(scratch.block, scratch.size_bytes, Lifetime::kStep);
+    if (scratch.creator == StageGraph::kNoIndex) clear_bytes(bytes.subspan(scratch.part_bytes));
     is_allocated.store(1, std::memory_order_release);
+  }
+  for (const StageGraph::Access& access : accesses) {
+    if (access.is_scratch_part) clear_bytes(state_.get_prepared_bytes(access.block, access.range));
   }
 }
 
@@ -218,7 +224,9 @@ Hash128 PatchExecution::hash_task_effects(TaskIndex task, const TaskOutputs& out
   std::uint64_t seed = 0;
   for (const StageGraph::Access& access : graph_.get_accesses()) {
     if (access.task == task && access.mode != AccessMode::kRead) {
-      hash += hash_bytes(state_.get_block_bytes(access.block), mix_bits(++seed));
+      const ConstBytes bytes = state_.get_block_bytes(access.block);
+      const ByteRange range = clamp_range(access.range, bytes.size());
+      hash += hash_bytes(bytes.subspan(range.offset, range.size), mix_bits(++seed));
     }
   }
   for (const PatchMessage& message : outputs.messages)

@@ -89,7 +89,7 @@ class PatchExecution {
   /// `values` holds doubles.
   void deliver_reduction(std::size_t await_index, const Buffer& values, std::vector<TaskIndex>& ready_tasks);
 
-  /// Allocates the scratch blocks that `task` is the first to access.
+  /// Allocates the scratch blocks that `task` is the first to access, and clears its parts of them.
   void prepare_task(TaskIndex task);
   /// Appends to `outputs`. With `poison`, unwritten payload bytes have that value. See InputBackup for
   /// `max_backup_bytes`.
@@ -109,7 +109,7 @@ class PatchExecution {
   [[nodiscard]] std::uint64_t count_input_bytes() const;
 
   NUDGE_FIELDS(state_, step_, stage_index_, output_token_, has_merge_target_, has_stage_, is_task_done_,
-               is_scratch_allocated_, messages_, reductions_, declarations_, verified_bytes_)
+               is_scratch_allocated_, messages_, reductions_, declarations_, verified_bytes_, block_pieces_)
 
  private:
   friend class RunningTask;
@@ -122,6 +122,15 @@ class PatchExecution {
     NUDGE_FIELDS(is_filled, token, payload)
   };
 
+  /// Replaces a large block of which the tasks of encode_for_tasks read little. Its other bytes are then undefined.
+  struct BlockPiece {
+    BlockId block = 0;
+    std::uint64_t block_bytes = 0;
+    std::uint64_t offset = 0;
+    Buffer data;
+    NUDGE_FIELDS(block, block_bytes, offset, data)
+  };
+
   /// Keeps the execution copyable. A copy is unlocked.
   struct ScratchMutex : std::mutex {
     ScratchMutex() = default;
@@ -130,6 +139,7 @@ class PatchExecution {
   };
 
   void build_graph(const Application& application);
+  void unpack_block_pieces();
   void count_blockers();
   void release_blocker(TaskIndex task, std::vector<TaskIndex>& ready_tasks);
   void settle_tokens();
@@ -153,7 +163,8 @@ class PatchExecution {
   SmallVector<Input, 6> messages_;    ///< By index in StageGraph::get_receives.
   SmallVector<Input, 4> reductions_;  ///< By index in StageGraph::get_awaits.
   StepDeclarations declarations_;
-  std::uint64_t verified_bytes_ = 0;  ///< By verify_large_inputs in this step.
+  std::uint64_t verified_bytes_ = 0;      ///< By verify_large_inputs in this step.
+  std::vector<BlockPiece> block_pieces_;  ///< Only while encoded.
 
   StageGraph graph_;
   SmallVector<std::uint32_t, 4> blocker_counts_;  ///< Unfinished predecessors and missing inputs.

@@ -104,7 +104,11 @@ MutableBytes PatchState::write_block(BlockId block, ByteRange range) {
 MutableBytes PatchState::resize_block(BlockId block_id, std::uint64_t size_bytes, Lifetime lifetime) {
   reserve_block(block_id);
   Block& block = blocks_[block_id];
-  if (size_bytes != block.data.size() || block.data.is_shared()) {
+  const std::uint64_t former_bytes = block.data.size();
+  // A block that shrinks a little keeps its allocation.
+  if (size_bytes < former_bytes && size_bytes > former_bytes - former_bytes / 4 && !block.data.is_shared()) {
+    block.data = block.data.slice(0, size_bytes);
+  } else if (size_bytes != former_bytes || block.data.is_shared()) {
     Buffer resized = Buffer::allocate(size_bytes);
     const MutableBytes bytes = resized.get_mutable_bytes();
     std::byte* const prefix_end = std::copy_n(block.data.data(), std::min(size_bytes, block.data.size()), bytes.data());

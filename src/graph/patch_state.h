@@ -43,6 +43,7 @@ class PatchState final : public PatchEditor {
   [[nodiscard]] ConstBytes get_block_bytes(BlockId block) const {
     return block < blocks_.size() ? blocks_[block].data.get_bytes() : ConstBytes{};
   }
+  [[nodiscard]] const Buffer& get_block_data(BlockId block) const { return blocks_[block].data; }
   /// After this, set_descriptor overwrites a descriptor of the same size in place.
   void unshare_descriptor();
 

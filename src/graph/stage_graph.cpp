@@ -29,6 +29,28 @@ void StageGraph::clear() {
 void StageGraph::index_ports() {
   receives_.build_index();
   sends_.build_index();
+  for (Scratch& scratch : scratch_blocks_) {
+    if (scratch.creator == kNoIndex) find_scratch_parts(scratch);
+  }
+}
+
+/// The block must start with adjacent writes_disjoint ranges of different tasks, which all other accesses then follow.
+void StageGraph::find_scratch_parts(Scratch& scratch) {
+  std::uint64_t part_bytes = 0;
+  TaskIndex last_task = kNoIndex;
+  bool has_other_access = false;
+  for (const Access& access : accesses_) {
+    if (access.block != scratch.block) continue;
+    if (std::exchange(last_task, access.task) == access.task) return;
+    has_other_access |= access.mode != AccessMode::kWriteDisjoint;
+    if (access.mode != AccessMode::kWriteDisjoint) continue;
+    if (has_other_access || access.range.offset != part_bytes || get_range_end(access.range) > scratch.size_bytes)
+      return;
+    part_bytes += access.range.size;
+  }
+  scratch.part_bytes = part_bytes;
+  for (Access& access : accesses_)
+    access.is_scratch_part |= access.block == scratch.block && access.mode == AccessMode::kWriteDisjoint;
 }
 
 StageBuilder& StageGraph::add_task(std::uint32_t kernel, std::uint64_t argument, TaskKind kind) {
@@ -101,7 +123,7 @@ StageBuilder& StageGraph::add_access(BlockId block, ByteRange range, AccessMode 
     }
   }
   std::uint32_t& last_index = last_by_mode[static_cast<std::size_t>(mode)];
-  accesses_.push_back({task, block, mode, last_index, range});
+  accesses_.push_back({task, block, mode, false, last_index, range});
   last_index = tasks_[task].accesses.end++;
   return *this;
 }

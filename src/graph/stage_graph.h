@@ -1,6 +1,7 @@
 // The tasks of one stage of one patch, as the application declared them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -33,6 +34,8 @@ class StageGraph final : public StageBuilder {
     TaskIndex task;
     BlockId block;
     AccessMode mode;
+    /// The task clears this range of a scratch block itself, so tasks clear a large block in parallel.
+    bool is_scratch_part;
     std::uint32_t previous_index;  ///< Of the same block and mode.
     ByteRange range;
   };
@@ -45,6 +48,7 @@ class StageGraph final : public StageBuilder {
     BlockId block;
     std::uint64_t size_bytes;
     TaskIndex creator = kNoIndex;  ///< Fills the block, which then needs no zeros.
+    std::uint64_t part_bytes = 0;  ///< The prefix that accesses with is_scratch_part cover.
   };
 
   void clear();
@@ -99,6 +103,7 @@ class StageGraph final : public StageBuilder {
   [[nodiscard]] TaskIndex get_last_task() const;
   StageBuilder& add_access(BlockId block, ByteRange range, AccessMode mode);
   StageBuilder& add_send(PatchId destination, MessageTag tag, bool is_to_merge_target);
+  void find_scratch_parts(Scratch& scratch);
   void add_edge(TaskIndex predecessor, TaskIndex successor);
 
   SmallVector<Task, 4> tasks_;
@@ -116,6 +121,12 @@ class StageGraph final : public StageBuilder {
 /// One past the last byte of `range`, saturated.
 [[nodiscard]] constexpr std::uint64_t get_range_end(ByteRange range) {
   return range.size > ByteRange{}.size - range.offset ? ByteRange{}.size : range.offset + range.size;
+}
+
+/// The part of `range` that lies in a block of `size_bytes`.
+[[nodiscard]] constexpr ByteRange clamp_range(ByteRange range, std::uint64_t size_bytes) {
+  const std::uint64_t offset = std::min(range.offset, size_bytes);
+  return {offset, std::min(range.size, size_bytes - offset)};
 }
 
 }  // namespace nudge

@@ -13,6 +13,7 @@ struct WrittenBlock {
   BlockId block;
   ByteRange range;  ///< Encloses the task's write accesses, within the block's current size.
   bool is_resizable;
+  bool is_scratch_part;  ///< No other task writes the range, so the effect is its new contents.
 };
 
 SmallVector<WrittenBlock, 4> list_written_blocks(const PatchExecution& execution, TaskIndex task) {
@@ -23,7 +24,8 @@ SmallVector<WrittenBlock, 4> list_written_blocks(const PatchExecution& execution
     std::uint64_t begin = std::min(access.range.offset, size_bytes);
     std::uint64_t end = std::min(get_range_end(access.range), size_bytes);
     auto found = std::ranges::find(blocks, access.block, &WrittenBlock::block);
-    if (found == blocks.end()) found = blocks.insert(found, {access.block, {begin, end - begin}, false});
+    if (found == blocks.end())
+      found = blocks.insert(found, {access.block, {begin, end - begin}, false, access.is_scratch_part});
     begin = std::min(begin, found->range.offset);
     end = std::max(end, get_range_end(found->range));
     found->range = {begin, end - begin};
@@ -84,6 +86,22 @@ std::bitset<kMaxBlockCount> find_omitted_blocks(const PatchExecution& execution,
   return is_omitted;
 }
 
+/// The blocks that `tasks` only read, in ranges that add up to less than half of the block.
+std::bitset<kMaxBlockCount> find_partial_blocks(const PatchExecution& execution, std::span<const TaskIndex> tasks) {
+  std::bitset<kMaxBlockCount> is_partial;
+  std::array<std::uint64_t, kMaxBlockCount> accessed_bytes;
+  std::fill_n(accessed_bytes.begin(), execution.get_state().get_block_count(), 0);
+  for (const TaskIndex task : tasks) {
+    for (const StageGraph::Access& access : execution.get_graph().get_accesses(task)) {
+      const std::uint64_t block_bytes = execution.get_state().get_block_bytes(access.block).size();
+      accessed_bytes[access.block] +=
+          access.mode == AccessMode::kRead ? clamp_range(access.range, block_bytes).size : block_bytes;
+      is_partial[access.block] = accessed_bytes[access.block] < block_bytes / 2;
+    }
+  }
+  return is_partial;
+}
+
 }  // namespace
 
 BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
@@ -99,8 +117,17 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
     for (std::size_t index = 0; index < is_scratch_allocated_.size(); ++index) {
       if (is_omitted[graph_.get_scratch_blocks()[index].block]) copy.is_scratch_allocated_[index] = 0;
     }
+    const std::bitset<kMaxBlockCount> is_partial = find_partial_blocks(*this, tasks) & ~is_omitted;
+    for (const TaskIndex task : tasks) {
+      for (const StageGraph::Access& access : graph_.get_accesses(task)) {
+        if (!is_partial[access.block]) continue;
+        const Buffer& data = state_.get_block_data(access.block);
+        const ByteRange range = clamp_range(access.range, data.size());
+        copy.block_pieces_.push_back({access.block, data.size(), range.offset, data.slice(range.offset, range.size)});
+      }
+    }
     for (BlockId block = 0; block < state_.get_block_count(); ++block) {
-      if (!is_accessed[block] || is_omitted[block]) copy.state_.clear_block(block);
+      if (!is_accessed[block] || is_omitted[block] || is_partial[block]) copy.state_.clear_block(block);
     }
     for (std::size_t index = 0; index < messages_.size(); ++index) {
       if (std::ranges::count(tasks, graph_.get_receives()[index].task) == 0) copy.messages_[index].payload = {};
@@ -109,6 +136,14 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
   }
   prepare_writes();
   return encoded;
+}
+
+void PatchExecution::unpack_block_pieces() {
+  for (const auto& [block, block_bytes, offset, data] : std::exchange(block_pieces_, {})) {
+    state_.reserve_block(block);
+    if (state_.get_block_bytes(block).empty()) state_.exchange_block_data(block, Buffer::allocate(block_bytes));
+    std::copy_n(data.data(), data.size(), state_.get_prepared_bytes(block, {offset, data.size()}).data());
+  }
 }
 
 Hash128 TaskEffects::compute_hash() const {
@@ -126,7 +161,8 @@ void EffectRecorder::save_blocks(const PatchExecution& execution, TaskIndex task
   const auto blocks = list_written_blocks(execution, task);
   saved_words_.resize(std::max(saved_words_.size(), blocks.size()));
   for (std::size_t index = 0; index < blocks.size(); ++index) {
-    if (!blocks[index].is_resizable) copy_words(execution.get_state(), blocks[index], saved_words_[index]);
+    if (!blocks[index].is_resizable && !blocks[index].is_scratch_part)
+      copy_words(execution.get_state(), blocks[index], saved_words_[index]);
   }
 }
 
@@ -134,8 +170,9 @@ std::vector<BlockEffect> EffectRecorder::extract_effects(const PatchExecution& e
   const PatchState& state = execution.get_state();
   std::vector<BlockEffect> effects;
   for (const WrittenBlock& written : list_written_blocks(execution, task)) {
-    if (written.is_resizable) {
-      effects.push_back({Buffer::copy_from(state.get_block_bytes(written.block)), state.get_lifetime(written.block)});
+    if (written.is_resizable || written.is_scratch_part) {
+      const ConstBytes bytes = state.get_block_bytes(written.block).subspan(written.range.offset, written.range.size);
+      effects.push_back({Buffer::copy_from(bytes), state.get_lifetime(written.block)});
       continue;
     }
     const std::vector<std::uint64_t>& old_words = saved_words_[effects.size()];
@@ -168,6 +205,11 @@ void apply_block_effects(PatchExecution& execution, TaskIndex task, const TaskEf
     const auto& [data, lifetime] = effects.blocks[index];
     if (blocks[index].is_resizable) {
       std::copy_n(data.data(), data.size(), state.resize_block(blocks[index].block, data.size(), lifetime).data());
+    } else if (blocks[index].is_scratch_part) {
+      const MutableBytes part = state.get_prepared_bytes(blocks[index].block, blocks[index].range);
+      if (data.size() != part.size())
+        throw_error("it declares {} bytes, and its result has {}", part.size(), data.size());
+      std::copy_n(data.data(), data.size(), part.data());
     } else {
       apply_xor_runs(state.get_prepared_bytes(blocks[index].block, blocks[index].range), data.get_bytes());
     }
@@ -177,14 +219,17 @@ void apply_block_effects(PatchExecution& execution, TaskIndex task, const TaskEf
 std::uint64_t count_transfer_bytes(const PatchExecution& execution, std::span<const TaskIndex> tasks) {
   const StageGraph& graph = execution.get_graph();
   std::bitset<kMaxBlockCount> is_counted = find_omitted_blocks(execution, tasks);
+  const std::bitset<kMaxBlockCount> is_partial = find_partial_blocks(execution, tasks);
   std::bitset<kMaxBlockCount> is_written;
   std::uint64_t size_bytes = execution.count_input_bytes();
   for (const TaskIndex task : tasks) {
     for (const StageGraph::Access& access : graph.get_accesses(task)) {
       const std::uint64_t block_bytes = execution.get_state().get_block_bytes(access.block).size();
-      if (!is_counted[access.block]) size_bytes += block_bytes;
-      is_counted[access.block] = true;
-      if (access.mode == AccessMode::kRead || is_written[access.block]) continue;
+      if (!is_counted[access.block])
+        size_bytes += is_partial[access.block] ? clamp_range(access.range, block_bytes).size : block_bytes;
+      if (!is_partial[access.block]) is_counted[access.block] = true;
+      if (access.is_scratch_part) size_bytes += access.range.size;
+      if (access.mode == AccessMode::kRead || access.is_scratch_part || is_written[access.block]) continue;
       size_bytes += std::min(block_bytes, access.range.size);
       is_written[access.block] = true;
     }

@@ -11,8 +11,8 @@ namespace nudge {
 
 /// What a task did to one block.
 struct BlockEffect {
-  /// The new contents if the task may resize the block. Otherwise runs of the XOR of old and new bytes, which leave the
-  /// bytes of other writes_disjoint tasks alone.
+  /// The new contents if the task may resize the block, or those of its part of a scratch block. Otherwise runs of the
+  /// XOR of old and new bytes, which leave the bytes of other writes_disjoint tasks alone.
   Buffer data;
   Lifetime lifetime = Lifetime::kStep;
   NUDGE_FIELDS(data, lifetime)

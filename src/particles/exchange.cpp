@@ -76,24 +76,26 @@ class LaterExchange final : public ExchangeOperation {
     }
   }
 
+  void declare_collection(const PatchStage& /*stage*/, StageBuilder& builder) const override {
+    for (const SpeciesData* species : outputs_.species) builder.writes(species->block);
+  }
+
   void store_species(const PatchStage& stage, TaskContext& task, const SpeciesData& species,
                      std::vector<ConstBytes> arrivals) const override {
     const bool was_searched = !list_searched_species().empty();
     if (arrivals.empty() && !was_searched) return;
     const ConstBytes bytes = task.read_block(species.block);
     const ConstBytes particles = get_stored_particles(bytes);
-    std::vector<std::byte> residents(particles.begin(), particles.end());
-    if (was_searched) {
-      const detail::PositionBox bounds = get_position_bounds(stage.program.topology, stage.get_location());
-      std::byte* next = residents.data();
-      for (std::size_t offset = 0; offset < particles.size(); offset += species.size_bytes) {
-        if (bounds.contains_position(species.get_position(&particles[offset])))
-          next = std::copy_n(&particles[offset], species.size_bytes, next);
+    const detail::PositionBox bounds = get_position_bounds(stage.program.topology, stage.get_location());
+    std::vector<ByteRange> residents{{0, was_searched ? 0 : particles.size()}};
+    for (std::size_t offset = 0; was_searched && offset < particles.size(); offset += species.size_bytes) {
+      if (bounds.contains_position(species.get_position(&particles[offset]))) {
+        residents.back().size += species.size_bytes;
+      } else {
+        residents.push_back({offset + species.size_bytes, 0});
       }
-      residents.resize(next - residents.data());
     }
-    arrivals.insert(arrivals.begin(), residents);
-    species.store_particles(task, arrivals, get_id_counter(bytes));
+    compact_particles(task, species.block, residents, std::move(arrivals), get_id_counter(bytes));
   }
 
   const ParticleOutputs& outputs_;
@@ -166,12 +168,11 @@ void ExchangeOperation::declare_exchange(const PatchStage& stage, StageBuilder& 
     builder.contributes(get_private_reduction_key(stage).round, ReductionOperator::kMax, Lifetime::kStep);
     builder.add_task(stage.program.await_task, 0, TaskKind::kCommunication).awaits(get_private_reduction_key(stage));
   }
-  builder.add_task(collect_task_, 0, outputs.species.empty() ? TaskKind::kCommunication : TaskKind::kCompute);
+  builder.add_task(collect_task_, 0, TaskKind::kCommunication);
   builder.writes(outputs.transit_block);
-  for (const SpeciesData* species : outputs.species) builder.writes(species->block);
   for (const Field field : accesses.written_fields) builder.writes(get_current_block(field));
   for (int round = 0; round < plan.round_count; ++round) declare_receives(round);
-  declare_residents(stage, builder);
+  declare_collection(stage, builder);
 }
 
 void ExchangeOperation::run_round(const PatchStage& stage, TaskContext& task) const {

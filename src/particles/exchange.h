@@ -51,9 +51,9 @@ class ExchangeOperation : public Operation {
   [[nodiscard]] virtual const ParticleOutputs& get_outputs() const = 0;
   [[nodiscard]] virtual ExchangePlan get_plan(const PatchStage& stage) const = 0;
   virtual void route_inputs(const PatchStage& stage, TaskContext& task, ParticleRouter& router) const = 0;
-  /// For the task that calls store_species.
-  virtual void declare_residents(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
-  /// Stores the particles that have stayed in the patch, followed by `arrivals`.
+  /// Declares what store_species accesses.
+  virtual void declare_collection(const PatchStage& stage, StageBuilder& builder) const = 0;
+  /// Stores the particles that have stayed in the patch, and `arrivals`.
   virtual void store_species(const PatchStage& stage, TaskContext& task, const SpeciesData& species,
                              std::vector<ConstBytes> arrivals) const = 0;
 

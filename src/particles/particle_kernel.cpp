@@ -1,5 +1,7 @@
 #include "particles/particle_kernel.h"
 
+#include <numeric>
+
 #include "solvers/packed_arrays.h"
 
 namespace nudge::mesh {
@@ -101,21 +103,39 @@ void ParticleKernel::compile(Program& program) {
   ExchangeOperation::compile(program);
   outputs_.transit_block =
       program.reserve_block(fmt::format("particles in transit {}", scope.is_in_subcycle ? index : 0));
-  split_task_ = program.add_task_type(name + ".split", std::bind_front(&ParticleKernel::send_share, this));
+  for (DeclaredSpecies& declared : declared_species_) {
+    if (declared.access != ParticleAccess::kRead)
+      declared.output_block = program.reserve_block(fmt::format("new particles '{}'", declared.species->name));
+  }
   kernel_task_ = program.add_task_type(name, std::bind_front(&ParticleKernel::run_kernel, this));
 }
 
 void ParticleKernel::count_particles(PatchStage& stage, const PatchEditor& patch) const {
-  if (!particles_per_task_) return;
-  std::uint64_t particle_count = 0;
-  for (const auto& [species, access] : declared_species_)
-    particle_count += patch.get_block_size(species->block) / species->size_bytes;
-  const std::uint64_t task_count = (particle_count + *particles_per_task_ - 1) / *particles_per_task_;
-  if (task_count > 1) stage.descriptor.operation_state = {std::min(task_count, kMaxParticleTaskCount)};
+  for (const DeclaredSpecies& declared : declared_species_) {
+    const std::uint64_t size_bytes = patch.get_block_size(declared.species->block) - sizeof(std::uint64_t);
+    stage.descriptor.operation_state.push_back(size_bytes / declared.species->size_bytes);
+  }
 }
 
-int ParticleKernel::count_tasks(const PatchStage& stage) {
-  return stage.descriptor.operation_state.empty() ? 1 : static_cast<int>(stage.descriptor.operation_state.front());
+int ParticleKernel::count_tasks(const PatchStage& stage) const {
+  if (!particles_per_task_) return 1;
+  const std::vector<std::uint64_t>& counts = stage.descriptor.operation_state;
+  const std::uint64_t task_count =
+      (std::reduce(counts.begin(), counts.end()) + *particles_per_task_ - 1) / *particles_per_task_;
+  return static_cast<int>(std::clamp<std::uint64_t>(task_count, 1, kMaxParticleTaskCount));
+}
+
+ByteRange ParticleKernel::get_share_range(const PatchStage& stage, std::size_t slot, int task_index) const {
+  const int task_count = count_tasks(stage);
+  const auto get_offset = [&](int share_index) {
+    return stage.descriptor.operation_state[slot] * share_index / task_count *
+           declared_species_[slot].species->size_bytes;
+  };
+  return {get_offset(task_index), get_offset(task_index + 1) - get_offset(task_index)};
+}
+
+ByteRange ParticleKernel::get_id_counter_range(const PatchStage& stage, std::size_t slot) const {
+  return {stage.descriptor.operation_state[slot] * declared_species_[slot].species->size_bytes, sizeof(std::uint64_t)};
 }
 
 /// These take the tags of the operation before this one, which has no tasks.
@@ -132,12 +152,6 @@ std::size_t ParticleKernel::count_summed_values(const PatchStage& stage) const {
 
 void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const int task_count = count_tasks(stage);
-  for (int task_index = 0; task_index < task_count && task_count > 1; ++task_index) {
-    builder.add_task(split_task_, task_index, TaskKind::kCommunication);
-    for (std::size_t slot = 0; slot < declared_species_.size(); ++slot)
-      builder.reads(declared_species_[slot].species->block)
-          .sends(stage.id, get_task_tag(stage, task_index, kFirstShare + slot));
-  }
   for (int task_index = 0; task_index < task_count; ++task_index) declare_kernel_task(stage, builder, task_index);
   add_first_round(builder);
   for (int task_index = 0; task_index < task_count; ++task_index) {
@@ -156,11 +170,10 @@ void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builde
 void ParticleKernel::declare_kernel_task(const PatchStage& stage, StageBuilder& builder, int task_index) const {
   builder.add_task(kernel_task_, task_index);
   for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
-    const auto& [species, access] = declared_species_[slot];
-    count_tasks(stage) == 1 ? builder.reads(species->block)
-                            : builder.receives(stage.id, get_task_tag(stage, task_index, kFirstShare + slot));
-    if (access != ParticleAccess::kRead)
-      builder.sends(stage.id, get_task_tag(stage, task_index, kFirstResidents + slot));
+    const auto& [species, access, output_block] = declared_species_[slot];
+    const ByteRange share = get_share_range(stage, slot, task_index);
+    builder.reads(species->block, share).reads(species->block, get_id_counter_range(stage, slot));
+    if (access != ParticleAccess::kRead) builder.writes_disjoint(output_block, share);
   }
   for (const TaskMessage output : {kParcel, kSummary}) builder.sends(stage.id, get_task_tag(stage, task_index, output));
   if (!padding_.accesses.halo_fields.empty()) builder.reads(padding_.get_block());
@@ -170,22 +183,6 @@ void ParticleKernel::declare_kernel_task(const PatchStage& stage, StageBuilder& 
   declare_awaits(stage, builder);
 }
 
-void ParticleKernel::send_share(const PatchStage& stage, TaskContext& task) const {
-  const auto task_index = static_cast<int>(task.get_argument());
-  for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
-    const SpeciesData& species = *declared_species_[slot].species;
-    const ConstBytes bytes = task.read_block(species.block);
-    const auto get_offset = [&](int share_index) {
-      return bytes.size() / species.size_bytes * share_index / count_tasks(stage) * species.size_bytes;
-    };
-    const ConstBytes share = bytes.first(get_offset(task_index + 1)).subspan(get_offset(task_index));
-    const MutableBytes message =
-        task.send(stage.id, get_task_tag(stage, task_index, kFirstShare + slot), share.size() + sizeof(std::uint64_t));
-    std::copy_n(share.data(), share.size(), message.data());
-    view_as<std::uint64_t>(message).back() = get_id_counter(bytes) + task_index;
-  }
-}
-
 void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) const {
   const auto task_index = static_cast<int>(task.get_argument());
   const int task_count = count_tasks(stage);
@@ -193,15 +190,12 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
   parcel.clear();
   TaskParticles region(stage, *this, &task, task_index, parcel);
   for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
-    const auto& [species, access] = declared_species_[slot];
-    const ConstBytes bytes = task_count == 1
-                                 ? task.read_block(species->block)
-                                 : task.receive(stage.id, get_task_tag(stage, task_index, kFirstShare + slot));
-    const ConstBytes particles = get_stored_particles(bytes);
-    const ParticleIdSource ids(stage, get_id_counter(bytes), task_count);
-    auto& share = region.add_species({*species, access, particles, ids});
-    if (access != ParticleAccess::kRead)
-      share.residents = task.send(stage.id, get_task_tag(stage, task_index, kFirstResidents + slot), particles.size());
+    const auto& [species, access, output_block] = declared_species_[slot];
+    const ByteRange range = get_share_range(stage, slot, task_index);
+    const std::uint64_t id_counter = get_id_counter(task.read_block(species->block, get_id_counter_range(stage, slot)));
+    const ParticleIdSource ids(stage, id_counter + task_index, task_count);
+    auto& share = region.add_species({*species, access, task.read_block(species->block, range), ids});
+    if (access != ParticleAccess::kRead) share.residents = task.write_block(output_block, range);
   }
   for (const Field field : accesses.read_fields) {
     const bool has_ghosts = contains_handle(padding_.accesses.halo_fields, field);
@@ -276,14 +270,18 @@ void ParticleKernel::route_inputs(const PatchStage& stage, TaskContext& task, Pa
     router.route_parcel(task.receive(stage.id, get_task_tag(stage, task_index, kParcel)), outputs_.species);
 }
 
-void ParticleKernel::declare_residents(const PatchStage& stage, StageBuilder& builder) const {
+void ParticleKernel::declare_collection(const PatchStage& stage, StageBuilder& builder) const {
   for (int task_index = 0; task_index < count_tasks(stage); ++task_index) {
     for (const TaskMessage output : {kParcel, kSummary})
       builder.receives(stage.id, get_task_tag(stage, task_index, output));
-    for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
-      if (declared_species_[slot].access != ParticleAccess::kRead)
-        builder.receives(stage.id, get_task_tag(stage, task_index, kFirstResidents + slot));
-    }
+  }
+  for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
+    const auto& [species, access, output_block] = declared_species_[slot];
+    if (access == ParticleAccess::kRead) continue;
+    const ByteRange counter = get_id_counter_range(stage, slot);
+    builder.reads(species->block, counter).writes(output_block);
+    // With room for arrivals, the block usually shrinks in place.
+    builder.allocate_scratch(output_block, counter.offset + counter.offset / 16 + counter.size);
   }
 }
 
@@ -291,23 +289,28 @@ void ParticleKernel::store_species(const PatchStage& stage, TaskContext& task, c
                                    std::vector<ConstBytes> arrivals) const {
   const std::size_t slot =
       std::ranges::find(declared_species_, &species, &DeclaredSpecies::species) - declared_species_.begin();
-  std::uint64_t id_counter = get_id_counter(task.read_block(species.block));
-  std::vector<ConstBytes> parts;
+  std::uint64_t id_counter = get_id_counter(task.read_block(species.block, get_id_counter_range(stage, slot)));
+  std::vector<ByteRange> residents;
+  std::vector<ConstBytes> additions;
   for (int task_index = 0; task_index < count_tasks(stage); ++task_index) {
-    const auto receive = [&](std::size_t output) {
+    const auto receive = [&](TaskMessage output) {
       return task.receive(stage.id, get_task_tag(stage, task_index, output));
     };
     const SpeciesSummary& summary = view_as<SpeciesSummary>(receive(kSummary))[slot];
     id_counter = std::max(id_counter, summary.id_counter);
-    parts.push_back(receive(kFirstResidents + slot).first(summary.resident_bytes));
-    parts.push_back(read_section(receive(kParcel), get_particle_section(species, Delivery::kArrived)));
+    residents.push_back({get_share_range(stage, slot, task_index).offset, summary.resident_bytes});
+    additions.push_back(read_section(receive(kParcel), get_particle_section(species, Delivery::kArrived)));
   }
-  parts.insert(parts.end(), arrivals.begin(), arrivals.end());
-  species.store_particles(task, parts, id_counter);
+  additions.insert(additions.end(), arrivals.begin(), arrivals.end());
+  compact_particles(task, declared_species_[slot].output_block, residents, std::move(additions), id_counter);
 }
 
 int ParticleKernel::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
   outcome.get_patch().resize_block(padding_.get_block(), 0, Lifetime::kStep);
+  for (const auto& [species, access, output_block] : declared_species_) {
+    if (access != ParticleAccess::kRead)
+      outcome.get_patch().move_block(species->block, Lifetime::kPersistent, outcome.get_patch(), output_block);
+  }
   record_contributions(stage);
   plan_further_stage(stage, outcome);
   return index + 1;

@@ -178,7 +178,9 @@ void TaskParticles::end_update(std::uint32_t species, std::size_t resident_count
   SpeciesShare& share = find_share(species, true);
   share.resident_bytes = resident_count * share.species.size_bytes;
   share.species.clear_padding(share.residents.first(*share.resident_bytes));
-  std::ranges::fill(share.residents.subspan(*share.resident_bytes), std::byte{});
+  // The last particle may have been written there and then passed on, with any bytes as its padding.
+  const MutableBytes rest = share.residents.subspan(*share.resident_bytes);
+  std::ranges::fill(rest.first(std::min(rest.size(), share.species.size_bytes)), std::byte{});
 }
 
 std::byte* TaskParticles::copy_particle(const SpeciesData& species, const void* particle) {

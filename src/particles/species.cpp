@@ -94,6 +94,18 @@ void SpeciesData::reserve_blocks(Program& program) {
   block = program.reserve_block(fmt::format("particles '{}'", name));
 }
 
+void SpeciesData::store_particles(PatchEditor& patch, std::span<const ConstBytes> parts,
+                                  std::uint64_t id_counter) const {
+  std::size_t total_bytes = sizeof(id_counter);
+  for (const ConstBytes part : parts) total_bytes += part.size();
+  // Otherwise the former bytes would be copied first.
+  patch.resize_block(block, 0, Lifetime::kPersistent);
+  const MutableBytes bytes = patch.resize_block(block, total_bytes, Lifetime::kPersistent);
+  std::byte* next = bytes.data();
+  for (const ConstBytes part : parts) next = std::copy_n(part.data(), part.size(), next);
+  view_as<std::uint64_t>(bytes).back() = id_counter;
+}
+
 void SpeciesData::initialize_patch(const EditedPatch& patch) const {
   const ConstBytes former = patch.blocks.read_block(block);
   std::uint64_t id_counter = former.empty() ? 0 : get_id_counter(former);
@@ -155,6 +167,33 @@ std::string SpeciesData::describe_particle(const std::byte* particle) const {
   const Point position = get_position(particle);
   return fmt::format("particle {} of '{}' at ({})", get_id(particle), name,
                      fmt::join(std::span(position).first(get_position_member().element_count), ", "));
+}
+
+void compact_particles(TaskContext& task, BlockId block, std::span<const ByteRange> residents,
+                       std::vector<ConstBytes> additions, std::uint64_t id_counter) {
+  std::uint64_t total_bytes = 0;
+  for (const ByteRange& range : residents) total_bytes += range.size;
+  for (const ConstBytes addition : additions) total_bytes += addition.size();
+  const std::uint64_t block_bytes = total_bytes + sizeof(id_counter);
+  MutableBytes bytes = task.write_block(block);
+  if (bytes.size() < block_bytes) bytes = task.resize_block(block, block_bytes, Lifetime::kPersistent);
+  for (const auto& [offset, size] : residents) {
+    if (offset + size > total_bytes)
+      additions.emplace_back(bytes.first(offset + size).subspan(std::max(offset, total_bytes)));
+  }
+  auto addition = additions.begin();
+  const auto fill_gap = [&](std::uint64_t begin, std::uint64_t end) {
+    while (begin < std::min(end, total_bytes)) {
+      const std::size_t size = std::min(addition->size(), std::min(end, total_bytes) - begin);
+      std::copy_n(addition->data(), size, &bytes[begin]);
+      begin += size;
+      if ((*addition = addition->subspan(size)).empty()) ++addition;
+    }
+  };
+  std::uint64_t gap_offset = 0;
+  for (const auto& [offset, size] : residents) fill_gap(std::exchange(gap_offset, offset + size), offset);
+  fill_gap(gap_offset, total_bytes);
+  view_as<std::uint64_t>(task.resize_block(block, block_bytes, Lifetime::kPersistent)).back() = id_counter;
 }
 
 std::vector<SpeciesData*> list_species(const Program& program) {

@@ -7,7 +7,6 @@
 
 namespace nudge::mesh {
 
-/// A task has two messages per species, and 28 tags.
 inline constexpr int kMaxSpeciesCount = 12;
 
 /// Issues the ids of one task. An id is a counter, times the number of patches that the finest level could have, plus
@@ -45,18 +44,6 @@ class SpeciesData final : public PatchData, public StoredSpecies {
                       const EditedPatch& parent) const override;
   [[nodiscard]] DataConversion plan_conversion(const Configuration& former) const override;
 
-  /// Replaces the block by `parts`, which must not lie in it. `Target` is TaskContext or PatchEditor.
-  template <typename Target>
-  void store_particles(Target& target, std::span<const ConstBytes> parts, std::uint64_t id_counter) const {
-    std::size_t total_bytes = sizeof(id_counter);
-    for (const ConstBytes part : parts) total_bytes += part.size();
-    // Otherwise the former bytes would be copied first.
-    target.resize_block(block, 0, Lifetime::kPersistent);
-    const MutableBytes bytes = target.resize_block(block, total_bytes, Lifetime::kPersistent);
-    std::byte* next = bytes.data();
-    for (const ConstBytes part : parts) next = std::copy_n(part.data(), part.size(), next);
-    view_as<std::uint64_t>(bytes).back() = id_counter;
-  }
   /// The compiler leaves any bytes there, but stored bytes are compared.
   void clear_padding(MutableBytes particles) const {
     for (const std::size_t padding_offset : padding_offsets_) {
@@ -73,10 +60,17 @@ class SpeciesData final : public PatchData, public StoredSpecies {
   ParticleFunction initializer;
 
  private:
+  /// Replaces the block by `parts`, which must not lie in it.
+  void store_particles(PatchEditor& patch, std::span<const ConstBytes> parts, std::uint64_t id_counter) const;
   void check_members(const Program& program, const std::vector<std::byte>& value_mask) const;
 
   std::vector<std::size_t> padding_offsets_;
 };
+
+/// Makes `block` the stored form of its ascending ranges `residents` and of `additions`. These, and then the last
+/// residents, fill the gaps, so the time does not depend on the number of residents.
+void compact_particles(TaskContext& task, BlockId block, std::span<const ByteRange> residents,
+                       std::vector<ConstBytes> additions, std::uint64_t id_counter);
 
 [[nodiscard]] std::vector<SpeciesData*> list_species(const Program& program);
 /// Throws Error if the handle is not of `program`.
