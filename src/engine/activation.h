@@ -68,9 +68,9 @@ struct Activation : ActivationState {
   };
   /// Of one step.
   struct Measurements {
-    void add_task_time(Duration cpu_time) {
+    void add_task_time(Duration cpu_time, Duration max_short_time) {
       work += {.task_count = 1, .task_cpu_time = cpu_time};
-      longest_task_time = std::max(longest_task_time, cpu_time);
+      if (cpu_time > max_short_time) long_task_time += cpu_time;
     }
     void add_messages(const std::vector<PatchMessage>& messages) {
       sent_message_count += messages.size();
@@ -78,12 +78,14 @@ struct Activation : ActivationState {
     }
     void merge_measurements(const Measurements& other) {
       work += other.work;
-      longest_task_time = std::max(longest_task_time, other.longest_task_time);
+      long_task_time += other.long_task_time;
       sent_message_count += other.sent_message_count;
     }
+    /// True if long tasks took at most a third of the time. Among thousands of short ones, some are interrupted.
+    [[nodiscard]] bool is_light() const { return 3 * long_task_time <= work.task_cpu_time; }
 
     AppliedWork work;  ///< Without the remote bytes, which are counted as messages leave.
-    Duration longest_task_time{};
+    Duration long_task_time{};
     std::uint64_t sent_message_count = 0;
   };
 
@@ -133,8 +135,10 @@ struct Activation : ActivationState {
   bool runs_inline = false;              ///< Its visits run its compute tasks, which are never in the ready queue.
   bool is_on_border = false;             ///< A message of its last visit that sent any was not delivered directly.
   bool needs_ready_queue = false;        ///< For its next step, which is audited.
+  bool is_unclassified = false;          ///< It has finished no step here, and may begin to run inline at any stage.
 
   Duration visit_time{};                      ///< Expected of its next visit that can compute.
+  Duration max_short_task_time{};             ///< See Measurements::is_light.
   Step first_step;                            ///< It has had the same token on this node since then.
   Step last_step = kMaxStep;                  ///< The patch's next step after this one was admitted separately.
   SmallVector<ReductionKey, 2> awaited_keys;  ///< The results that its stage lacked after the last visit.

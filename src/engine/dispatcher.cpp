@@ -11,8 +11,12 @@ namespace {
 // The lender hears of a node's tasks at about these intervals: while the ready queue has some, and otherwise.
 constexpr Duration kLenderInterval = std::chrono::microseconds(100);
 constexpr Duration kLenderIntervalWithoutTasks = std::chrono::milliseconds(1);
-/// While the node lock is busy, a worker computes for up to this long before it waits to make a report that is due.
-constexpr Duration kMaxReportDelay = std::chrono::milliseconds(3);
+/// While the node lock is busy, a worker computes for up to this long before a report that is due becomes urgent.
+constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1);
+/// The report of another worker usually ends within this time, and most callbacks of the event loop do not.
+constexpr Duration kOptionalLockTimeout = std::chrono::microseconds(5);
+/// About what it costs to wake the event loop.
+constexpr Duration kUrgentLockTimeout = std::chrono::microseconds(20);
 
 /// See VisitBatch::Results::traced_jobs.
 std::vector<TracedJob> list_traced_jobs(JobBatch& batch) {
@@ -100,32 +104,69 @@ Dispatcher::ReportNeed Dispatcher::find_report_need(const Worker& worker) const 
 Job* Dispatcher::try_next_job(std::size_t worker_index, Duration cpu_time) {
   if (workers_.size() == 1) return nullptr;
   Worker& worker = workers_[worker_index];
-  Executor& executor = context_.platform.executor;
   std::unique_lock guard(worker.state.lock);
   if (needs_node_lock(worker)) return nullptr;
   finish_engine_job(worker, cpu_time);
-  const bool was_idle = worker.idle_cause != nullptr;
-  Job* job = nullptr;
-  if (const ReportNeed need = was_idle ? ReportNeed::kNone : find_report_need(worker); need != ReportNeed::kNone) {
-    // Without work it takes the node lock anyway.
-    if (!core_.get_queues().find_queue(worker_index, ~0U)) return nullptr;
-    worker.overdue_time += std::max(cpu_time, Duration(1));
-    guard.unlock();
-    engine_.wake_workers(worker.state, 1);
-    executor.run_under_node_lock(need == ReportNeed::kUrgent, [&] { job = start_job(worker, report_ledger(worker)); });
-    if (job != nullptr || engine_.was_stopped()) return job;
-    guard.lock();
-  }
-  job = core_.assign_short_visits(worker.state, worker.visits) ? &worker.visits : assign_compute_job(worker, false);
-  start_job(worker, job);
+  const ReportNeed need = worker.idle_cause != nullptr ? ReportNeed::kNone : find_report_need(worker);
+  if (need == ReportNeed::kNone) return start_engine_job(worker, LockState::kFree, guard);
+  // Without work it takes the node lock anyway.
+  if (worker.state.ledger->is_full() || !core_.get_queues().find_queue(worker_index, ~0U)) return nullptr;
+  worker.overdue_time += std::max(cpu_time, Duration(1));
   guard.unlock();
-  if (job == nullptr) return nullptr;
+  engine_.wake_workers(worker.state, 1);
+  Job* job = nullptr;
+  const bool has_reported = context_.platform.executor.run_under_node_lock(
+      need == ReportNeed::kUrgent ? kUrgentLockTimeout : kOptionalLockTimeout,
+      [&] { job = start_job(worker, report_ledger(worker)); });
+  if (job != nullptr || engine_.was_stopped()) return job;
+  if (!has_reported && need == ReportNeed::kUrgent) return bypass_node_lock(worker_index);
+  guard.lock();
+  return start_engine_job(worker, LockState::kFree, guard);
+}
+
+Job* Dispatcher::bypass_node_lock(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  std::unique_lock guard(worker.state.lock);
+  if (worker.job != nullptr || needs_node_lock(worker) || worker.state.ledger->is_full()) return nullptr;
+  return start_engine_job(worker, LockState::kBusy, guard);
+}
+
+Job* Dispatcher::start_engine_job(Worker& worker, LockState lock_state, std::unique_lock<PollingLock>& guard) {
+  WorkerState& state = worker.state;
+  const bool was_idle = worker.idle_cause != nullptr;
+  Job* const job =
+      start_job(worker, core_.assign_short_visits(state, worker.visits) ? &worker.visits
+                                                                        : assign_compute_job(worker, lock_state));
+  const bool is_report_due = state.ledger->is_urgent() || state.ledger->is_due() || state.owes_flush;
+  guard.unlock();
   // Jobs may have been queued while the workers were stopped.
-  worker.state.new_job_count += was_idle ? 1 : 0;
-  engine_.wake_workers(worker.state);
-  if (job == &worker.batch && worker.state.owes_flush)
-    executor.run_under_node_lock(true, [&] { engine_.flush_messages(worker.state, false); });
+  state.new_job_count += was_idle && job != nullptr ? 1 : 0;
+  engine_.wake_workers(state);
+  if (job == nullptr) return nullptr;
+  if (lock_state == LockState::kBusy) {
+    if (is_report_due) delegate_report(worker);
+  } else if (job == &worker.batch && state.owes_flush) {
+    const auto flush_messages = [&] { engine_.flush_messages(state, false); };
+    if (!context_.platform.executor.run_under_node_lock(kUrgentLockTimeout, flush_messages)) delegate_report(worker);
+  }
   return job;
+}
+
+void Dispatcher::delegate_report(Worker& worker) {
+  worker.state.owes_flush = false;
+  worker.overdue_time = {};
+  worker.has_delegated_report = true;
+  if (!is_collection_posted_.exchange(true))
+    context_.platform.executor.post_callback([this] { apply_delegated_reports(); });
+}
+
+void Dispatcher::apply_delegated_reports() {
+  is_collection_posted_ = false;
+  for (Worker& worker : workers_) {
+    if (worker.has_delegated_report.exchange(false)) engine_.apply_ledger(worker.state);
+  }
+  engine_.flush_messages(core_.get_workers().get_control(), false);
+  engine_.wake_workers();
 }
 
 Job* Dispatcher::report_ledger(Worker& worker) {
@@ -226,38 +267,44 @@ Job* Dispatcher::assign_job(Worker& worker) {
   if (core_.assign_short_visits(worker.state, worker.visits)) return &worker.visits;
   worker.unreported_time = {};
   if (Job* job = engine_.get_lender().acquire_job(worker.state)) return job;
-  return assign_compute_job(worker, true);
+  return assign_compute_job(worker, LockState::kHeld);
 }
 
-Job* Dispatcher::assign_compute_job(Worker& worker, bool has_node_lock) {
-  if (!has_node_lock && worker.idle_cause != nullptr &&
+Job* Dispatcher::assign_compute_job(Worker& worker, LockState lock_state) {
+  if (lock_state == LockState::kFree && worker.idle_cause != nullptr &&
       engine_.get_lender().get_demand() == TaskLender::Demand::kEveryJob)
     return nullptr;
   if (core_.has_task_before_visits(worker.state)) {
-    if (Job* job = assign_compute_tasks(worker, has_node_lock); job != nullptr || !has_node_lock) return job;
+    if (Job* job = assign_compute_tasks(worker, lock_state); job != nullptr || lock_state != LockState::kHeld)
+      return job;
   }
   if (core_.assign_compute_visits(worker.state, worker.visits)) return &worker.visits;
-  return assign_compute_tasks(worker, has_node_lock);
+  return assign_compute_tasks(worker, lock_state);
 }
 
-Job* Dispatcher::assign_compute_tasks(Worker& worker, bool has_node_lock) {
+Job* Dispatcher::assign_compute_tasks(Worker& worker, LockState lock_state) {
   TaskLender& lender = engine_.get_lender();
-  const bool has_demand = lender.get_demand() != TaskLender::Demand::kNone;
-  // A task may take far longer than estimated, and no other patch or node may have to wait for its end.
-  if (!has_node_lock && (has_demand || worker.state.owes_flush || worker.state.ledger->is_awaited())) return nullptr;
-  // The lender sees a long task before it starts, since the other tasks of its patch cannot be lent while it runs.
-  const Duration max_time = std::max(JobBatch::kMaxComputeTime, kLenderInterval * std::ssize(workers_));
+  const bool shows_tasks = lender.must_see_every_task();
+  if (shows_tasks && lock_state != LockState::kHeld) return nullptr;
+  float max_seconds = std::numeric_limits<float>::infinity();
+  if (lock_state == LockState::kFree) {
+    // A task may take far longer than estimated, and no other patch or node may have to wait for its end.
+    if (lender.get_demand() != TaskLender::Demand::kNone || worker.state.owes_flush ||
+        worker.state.ledger->is_awaited())
+      return nullptr;
+    // The lender sees a long task before it starts, since the other tasks of its patch cannot be lent while it runs.
+    max_seconds =
+        static_cast<float>(to_seconds(std::max(JobBatch::kMaxComputeTime, kLenderInterval * std::ssize(workers_))));
+  }
   worker.popped_work.clear();
-  core_.pop_tasks(worker.state,
-                  has_node_lock ? std::numeric_limits<float>::infinity() : static_cast<float>(to_seconds(max_time)),
-                  worker.popped_work);
+  core_.pop_tasks(worker.state, max_seconds, worker.popped_work);
   if (worker.popped_work.empty()) return nullptr;
   worker.batch.assign_work(worker.popped_work);
   double seconds = 0;
   for (const ReadyWork& work : worker.popped_work) {
     seconds += work.estimated_seconds;
     std::function<void()> on_first_start;
-    if (has_demand) on_first_start = [&] { lender.on_task_start(*work.activation, work.task); };
+    if (shows_tasks) on_first_start = [&] { lender.on_task_start(*work.activation, work.task); };
     core_.start_task(worker.state, work, on_first_start);
   }
   worker.state.start_tasks(context_.platform.clock.get_time(), seconds);

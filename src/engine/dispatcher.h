@@ -14,7 +14,8 @@
 namespace nudge {
 
 /// A worker goes from job to job without the node lock. It takes that lock to *report* its ledger when that is due, for
-/// the jobs of other components, and before it sleeps. The only worker of a node takes it for every job.
+/// the jobs of other components, and before it sleeps. If the lock is busy and the worker has another job, it
+/// *delegates* the report to the event loop. The only worker of a node takes the lock for every job.
 class Dispatcher final : private JobSource {
  public:
   Dispatcher(const EngineContext& context, Engine& engine);
@@ -50,17 +51,24 @@ class Dispatcher final : private JobSource {
     std::uint64_t started_job_count = 0;
     Duration unreported_time{};  ///< In tasks since its last report.
     Duration overdue_time{};     ///< In tasks since a report has been due.
+    std::atomic<bool> has_delegated_report = false;
 
     IdleCause idle_cause = &IdleTimes::recovery;  ///< Null while it has a job.
     TimePoint idle_since;
   };
   enum class ReportNeed : std::uint8_t {
     kNone,
-    kDue,  ///< Unless the node lock is busy.
-    kUrgent,
+    kDue,     ///< Unless the node lock is busy.
+    kUrgent,  ///< Is delegated if the node lock is busy.
+  };
+  enum class LockState : std::uint8_t {
+    kFree,  ///< The worker takes the node lock if the next job needs it.
+    kBusy,
+    kHeld,
   };
 
   [[nodiscard]] Job* try_next_job(std::size_t worker_index, Duration cpu_time) override;
+  [[nodiscard]] Job* bypass_node_lock(std::size_t worker_index) override;
   void complete_job(std::size_t worker_index, Duration cpu_time) override;
   [[nodiscard]] Job* acquire_job(std::size_t worker_index) override;
   [[nodiscard]] bool has_queued_job() const override;
@@ -72,14 +80,20 @@ class Dispatcher final : private JobSource {
   [[nodiscard]] ReportNeed find_report_need(const Worker& worker) const;
   /// Completes its visits or compute tasks, if it has any.
   void finish_engine_job(Worker& worker, Duration cpu_time);
+  /// Without the node lock. Releases `guard`, which holds the worker's lock.
+  [[nodiscard]] Job* start_engine_job(Worker& worker, LockState lock_state, std::unique_lock<PollingLock>& guard);
   /// Returns null if there is none, or if the next is a task that needs the node lock.
-  [[nodiscard]] Job* assign_compute_job(Worker& worker, bool has_node_lock);
-  [[nodiscard]] Job* assign_compute_tasks(Worker& worker, bool has_node_lock);
+  [[nodiscard]] Job* assign_compute_job(Worker& worker, LockState lock_state);
+  [[nodiscard]] Job* assign_compute_tasks(Worker& worker, LockState lock_state);
   /// Returns `job`, which may be null.
   Job* start_job(Worker& worker, Job* job);
   void set_idle_cause(Worker& worker, IdleCause cause);
 
+  /// With no lock.
+  void delegate_report(Worker& worker);
+
   // Under the node lock.
+  void apply_delegated_reports();
   /// Returns the lender's job for the worker, if it has one.
   [[nodiscard]] Job* report_ledger(Worker& worker);
   [[nodiscard]] Job* assign_job(Worker& worker);
@@ -93,6 +107,7 @@ class Dispatcher final : private JobSource {
   EngineCore& core_;
   std::deque<Worker> workers_;
   std::atomic<bool> has_demand_ = false;  ///< Every worker must take the node lock before its next job.
+  alignas(kCacheLineBytes) std::atomic<bool> is_collection_posted_ = false;  ///< Of apply_delegated_reports.
   alignas(kCacheLineBytes) std::deque<BackgroundJob> background_jobs_;
   bool is_halted_ = false;
   bool is_paused_ = false;

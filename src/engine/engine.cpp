@@ -31,6 +31,7 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); }}),
       router_(context.platform, context.messenger, context.application, spill_files_, context.resident_traffic_bytes,
               {.deliver_message = [this](PatchMessage& message) { return deliver_message(message); },
+               .prefetch_destination = [this](PatchId patch) { core_.prefetch_destination(patch); },
                .deliver_state = [this](const RoutedState& state) { receive_state(state); },
                .count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
                .on_congestion_end = [this] { context_.platform.executor.wake_worker(); },

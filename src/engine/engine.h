@@ -93,8 +93,8 @@ class Engine final : private EngineQueries {
   [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key) override {
     return router_.take_backlog_message(key);
   }
-  [[nodiscard]] bool is_remote(ActivationId id, OwnerCache& cache) const override {
-    return router_.is_remote(id, cache);
+  [[nodiscard]] std::optional<NodeId> find_remote_owner(ActivationId id, OwnerCache& cache) const override {
+    return router_.find_remote_owner(id, cache);
   }
   [[nodiscard]] VisitLimit find_visit_limit(Step step, Step max_step) override;
 

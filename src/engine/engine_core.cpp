@@ -36,10 +36,18 @@ Duration EngineCore::get_light_task_time(const Activation& activation) const {
   return base_light_task_time_ + std::min(kLightTaskTimePerByte * size_bytes, kMaxLightTaskTime);
 }
 
+void EngineCore::classify_activation(Activation& activation) {
+  const AppliedWork& work = activation.measurements.work;
+  activation.visit_time = work.task_cpu_time / std::max<Duration::rep>(static_cast<Duration::rep>(work.task_count), 1);
+  activation.runs_inline = activation.measurements.is_light();
+  activation.is_unclassified = false;
+}
+
 Activation& EngineCore::add_activation(const SafePoint& safe_point, ActivationState state) {
   NUDGE_CHECK(!state.execution.has_stage());
   Activation& activation = table_.add_activation(safe_point, std::move(state));
   activation.runs_inline = activation.needs_ready_queue = false;
+  activation.is_unclassified = true;
   activation.max_port_count = static_cast<std::uint32_t>(activation.neighbors.size());
   activation.worker_index = 0;
   ++unassigned_count_;
@@ -57,8 +65,7 @@ void EngineCore::continue_activation(const SafePoint& /*safe_point*/, Activation
 void EngineCore::advance_activation(WorkerState& worker, Activation& activation, const Hash128& input_hash) {
   table_.advance_step(activation, activation.execution.get_state().get_token(), input_hash, worker.count_changes);
   activation.execution.begin_step(activation.id.step);
-  activation.visit_time = activation.measurements.longest_task_time;
-  activation.runs_inline = activation.visit_time <= get_light_task_time(activation);
+  classify_activation(activation);
   gate_activation(worker, activation);
   if (activation.id.step <= limits_.open_step) return start_step(worker, activation);
   worker.gated[activation.id.step].push_back({{&activation, activation.serial}, true});
@@ -76,7 +83,9 @@ void EngineCore::start_step(WorkerState& worker, Activation& activation) {
   // A visit runs the tasks of a patch one after another, so it takes several patches to occupy each worker.
   const bool has_enough_patches = table_.get_live().size() + 2 >= 2 * worker_count_;
   const bool is_audited = std::exchange(activation.needs_ready_queue, false) || !allows_inline_tasks_;
-  activation.runs_inline = activation.runs_inline && has_enough_patches && !is_audited;
+  if (!has_enough_patches || is_audited) activation.runs_inline = activation.is_unclassified = false;
+  // The margin keeps noise from changing the kind of a patch.
+  activation.max_short_task_time = (activation.runs_inline ? 2 : 1) * get_light_task_time(activation);
   if (activation.runs_inline) worker.newest_light_step = std::max(worker.newest_light_step, activation.id.step);
   update_worker_index(activation);
   activation.phase = Activation::Phase::kQueued;

@@ -29,7 +29,8 @@ class EngineQueries {
   [[nodiscard]] virtual std::optional<PatchMessage> take_backlog_message(const MessageKey& key) = 0;
 
   // In the bookkeeping of any worker. The answers change only in a SafePoint.
-  [[nodiscard]] virtual bool is_remote(ActivationId id, OwnerCache& cache) const = 0;
+  /// Nothing if the owner is this node, or is not known yet.
+  [[nodiscard]] virtual std::optional<NodeId> find_remote_owner(ActivationId id, OwnerCache& cache) const = 0;
   /// How far a patch that is in `step` may run within one visit, at most `max_step`.
   [[nodiscard]] virtual VisitLimit find_visit_limit(Step step, Step max_step) = 0;
 
@@ -51,7 +52,7 @@ struct StepLimits {
 /// this order: the node lock, those of WorkerStates, that of one Activation, that of one WorkerQueue.
 class EngineCore {
  public:
-  /// An activation is light if no task takes longer than `base_light_task_time`, plus a time per byte of its patch.
+  /// A task is short if it takes at most `base_light_task_time`, plus a time per byte of its patch.
   EngineCore(const Application& application, EngineQueries& queries, NodeCounters& counters, std::size_t worker_count,
              Duration base_light_task_time);
 
@@ -84,6 +85,8 @@ class EngineCore {
   void set_last_move_step(const SafePoint& /*safe_point*/, Step step) { last_move_step_ = step; }
   /// For a message whose owner is this node. Returns false, without taking it, if its destination is yet to come.
   bool deliver_message(PatchMessage& message);
+  /// Starts to load what a later deliver_message needs.
+  void prefetch_destination(PatchId patch) const;
   /// Call when find_result has more results, and for WorkerLedger::awaited_keys that it has.
   void deliver_results();
   /// Call when these messages of the backlog have been loaded. Takes those that the stages of their destinations lack.
@@ -162,6 +165,9 @@ class EngineCore {
     return false;
   }
 
+  [[nodiscard]] bool is_remote(WorkerState& worker, ActivationId id) const {
+    return queries_.find_remote_owner(id, worker.owner_cache).has_value();
+  }
   [[nodiscard]] Duration get_light_task_time(const Activation& activation) const;
   [[nodiscard]] Duration get_interior_time() const { return Duration(interior_ticks_.load(std::memory_order_relaxed)); }
   /// Gives each worker a range of ids, so that most messages stay in its cache.
@@ -176,6 +182,8 @@ class EngineCore {
   bool assign_visits(WorkerState& worker, VisitBatch& batch, std::size_t queue_index, VisitKind kind);
 
   // Under the activation's lock.
+  /// Decides from its measurements whether it runs inline.
+  static void classify_activation(Activation& activation);
   void advance_activation(WorkerState& worker, Activation& activation, const Hash128& input_hash);
   void gate_activation(WorkerState& worker, Activation& activation);
   void start_step(WorkerState& worker, Activation& activation);

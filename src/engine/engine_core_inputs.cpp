@@ -40,6 +40,10 @@ bool EngineCore::deliver_message(PatchMessage& message) {
   return true;
 }
 
+void EngineCore::prefetch_destination(PatchId patch) const {
+  for (const Activation* activation : table_.find_patch(patch)) activation->prefetch_delivery_state();
+}
+
 bool EngineCore::add_message(WorkerState& worker, Activation& activation, PatchMessage& message) {
   if (is_mailbox_full(activation, message) &&
       !(activation.phase == Activation::Phase::kInStage && activation.execution.is_received_in_stage(message))) {
@@ -63,7 +67,7 @@ void EngineCore::send_messages(WorkerState& worker, std::span<SentMessage> messa
     Activation* destination = ActivationTable::lock_predecessor(activations, message.destination.step, guard);
     if (destination == nullptr) return false;
     const bool may_move = destination->current_step < std::min(last_move_step_, message.destination.step);
-    if (may_move && queries_.is_remote(message.destination, worker.owner_cache)) return false;
+    if (may_move && is_remote(worker, message.destination)) return false;
     // A patch that runs again repeats its messages. The check loads more of the destination, so it awaits a backlog.
     const bool has_backlog = destination->mailbox.count_early_messages() > 2 * destination->port_count;
     return (has_backlog && is_repeated_message(*destination, message)) || add_message(worker, *destination, message);
@@ -72,8 +76,13 @@ void EngineCore::send_messages(WorkerState& worker, std::span<SentMessage> messa
     SentMessage& sent = messages[index];
     if (try_deliver(worker.destinations[index], sent.message)) continue;
     if (sent.sender != nullptr) sent.sender->is_on_border = true;
-    worker.ledger->add_message(std::move(sent));
+    if (const std::optional<NodeId> owner = queries_.find_remote_owner(sent.message.destination, worker.owner_cache)) {
+      worker.grouper.add_message(*owner, std::move(sent.message), sent.is_deferrable);
+    } else {
+      worker.ledger->add_message(std::move(sent.message));
+    }
   }
+  worker.ledger->add_groups(worker.grouper);
 }
 
 bool EngineCore::take_backlog_messages(ActivationReference reader) {

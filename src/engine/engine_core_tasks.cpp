@@ -35,8 +35,7 @@ void EngineCore::classify_tasks(WorkerState& worker, Activation& activation) {
   bool is_on_border = false;
   for (const StageGraph::Port& port : graph.get_sends()) {
     if (tasks[port.task].unblocks_remote_send || activation.execution.is_task_done(port.task)) continue;
-    if (port.peer == activation.id.patch || !queries_.is_remote({port.peer, activation.id.step}, worker.owner_cache))
-      continue;
+    if (port.peer == activation.id.patch || !is_remote(worker, {port.peer, activation.id.step})) continue;
     is_on_border = tasks[port.task].unblocks_remote_send = true;
   }
   for (auto task = static_cast<TaskIndex>(tasks.size()); is_on_border && task-- > 0;) {
@@ -171,7 +170,7 @@ void EngineCore::complete_task(WorkerState& worker, const ReadyWork& work, TaskO
     }
   }
   worker.counters.reexecuted_task_count += activation.id.step <= activation.last_repeated_step ? 1 : 0;
-  activation.finished_measurements.add_task_time(cpu_time);
+  activation.finished_measurements.add_task_time(cpu_time, activation.max_short_task_time);
   activation.finished_measurements.add_messages(outputs.messages);
   activation.finished_tasks.push_back(work.task);
   for (Contribution& contribution : outputs.contributions) add_contribution(worker, activation, contribution);

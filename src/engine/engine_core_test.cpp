@@ -26,9 +26,9 @@ class NeighborSumApplication final : public Application {
   }
   void build_stage(const StageInfo& stage, StageBuilder& builder) const override {
     builder.add_task(0, 0, TaskKind::kCommunication).reads(0);
-    for (const PatchId neighbor : get_neighbors(stage.patch)) builder.sends(neighbor, 0);
+    for (const PatchId neighbor : get_neighbors(stage.patch)) builder.sends(neighbor, stage.stage_index);
     builder.add_task(1).writes(0);
-    for (const PatchId neighbor : get_neighbors(stage.patch)) builder.receives(neighbor, 0);
+    for (const PatchId neighbor : get_neighbors(stage.patch)) builder.receives(neighbor, stage.stage_index);
     if (repeats_receive) builder.receives(get_neighbors(stage.patch)[0], 0);
     if (has_reduction) builder.awaits({stage.step, 0});
     if (has_empty_successor) builder.add_task(1, 1).writes(0);
@@ -36,9 +36,10 @@ class NeighborSumApplication final : public Application {
   void run_task(TaskContext& task) const override {
     const ActivationId id{task.get_stage().patch, task.get_stage().step};
     const auto [left, right] = get_neighbors(id.patch);
+    const MessageTag tag = task.get_stage().stage_index;
     if (task.get_kernel() == 0) {
       for (const PatchId neighbor : {left, right}) {
-        std::ranges::copy(task.read_block(0), task.send(neighbor, 0, sizeof(double)).begin());
+        std::ranges::copy(task.read_block(0), task.send(neighbor, tag, sizeof(double)).begin());
       }
       return;
     }
@@ -46,10 +47,13 @@ class NeighborSumApplication final : public Application {
     if (id == failing_activation) throw Error("negative density");
     computed_activations.push_back(id);
     view_as<double>(task.write_block(0))[0] =
-        view_as<double>(task.receive(left, 0))[0] + view_as<double>(task.receive(right, 0))[0];
+        view_as<double>(task.receive(left, tag))[0] + view_as<double>(task.receive(right, tag))[0];
   }
-  void finish_stage(StageOutcome& outcome) const override { outcome.end_step(); }
+  void finish_stage(StageOutcome& outcome) const override {
+    if (outcome.get_stage().stage_index + 1 == stage_count) outcome.end_step();
+  }
 
+  std::uint32_t stage_count = 1;
   bool repeats_receive = false;
   bool has_reduction = false;
   bool has_empty_successor = false;
@@ -149,7 +153,9 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
     const auto entry = backlog_.extract(key);
     return entry ? std::optional(entry.mapped()) : std::nullopt;
   }
-  [[nodiscard]] bool is_remote(ActivationId /*id*/, OwnerCache& /*cache*/) const override { return false; }
+  [[nodiscard]] std::optional<NodeId> find_remote_owner(ActivationId /*id*/, OwnerCache& /*cache*/) const override {
+    return std::nullopt;
+  }
   [[nodiscard]] VisitLimit find_visit_limit(Step /*step*/, Step max_step) override { return {max_step}; }
 
   void apply_ledgers() {
@@ -158,8 +164,8 @@ class EngineCoreTest : public testing::Test, private EngineQueries {
       WorkerLedger& ledger = *worker.ledger;
       core.merge_counters(worker);
       failures.insert(failures.end(), ledger.failures.begin(), ledger.failures.end());
-      for (SentMessage& sent : ledger.messages) {
-        if (!core.deliver_message(sent.message)) undelivered_messages.push_back(std::move(sent.message));
+      for (PatchMessage& message : ledger.messages) {
+        if (!core.deliver_message(message)) undelivered_messages.push_back(std::move(message));
       }
       for (const ActivationReference reader : ledger.backlog_readers) EXPECT_TRUE(core.take_backlog_messages(reader));
       for (const auto& [activation, finished] : ledger.finished_steps) {
@@ -231,6 +237,29 @@ TEST_F(EngineCoreTest, PatchReturnsToTheReadyQueueAfterAStepWithALongTask) {
   run_until_idle();
   expect_final_values();
   EXPECT_EQ(queued_task_count, kPatchCount * (1 + kLastStep.value - 6));
+}
+
+TEST_F(EngineCoreTest, NewPatchWithManyStagesLeavesTheReadyQueueWithinItsFirstStep) {
+  application.stage_count = 200;
+  add_patch(0, Step{1});
+  open_step = Step{1};
+  run_until_idle();
+  EXPECT_EQ(application.computed_activations.size(), kPatchCount * application.stage_count);
+  EXPECT_EQ(queued_task_count, kPatchCount * 32);
+}
+
+TEST_F(EngineCoreTest, OneInterruptedTaskAmongManyKeepsAPatchInline) {
+  application.stage_count = 200;
+  add_patch(0, Step{1});
+  open_step = Step{1};
+  run_until_idle();
+  open_step = Step{3};
+  for (int batch_index = 0; assign_visits(0); ++batch_index) {
+    task_time = batch_index == 50 ? 10ms : VisitBatch::kComputeTime;
+    finish_visits(0);
+  }
+  EXPECT_FALSE(run_queued_task());
+  EXPECT_EQ(application.computed_activations.size(), 3 * kPatchCount * application.stage_count);
 }
 
 TEST_F(EngineCoreTest, InputsThatArriveDuringAVisitAreNotLost) {

@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint64_t kMaxShortBatchBytes = 256 << 10;
 /// Less work is not worth another worker's wake-up.
 constexpr Duration kMinComputeTime = VisitBatch::kComputeTime / 4;
+/// A new patch with many stages, as in a solver, runs inline once it has run this many tasks and is light.
+constexpr std::uint64_t kClassifiedTaskCount = 32;
 
 }  // namespace
 
@@ -115,8 +117,6 @@ void EngineCore::assign_visit(VisitBatch& batch, Activation& activation) {
   raise_value(reserved_step_, limit.last_step);
   visit.last_step = limit.last_step;
   visit.record_context = limit.record_context;
-  // The margin keeps noise from changing the kind of a patch.
-  visit.max_task_time = 2 * get_light_task_time(activation);
 }
 
 void EngineCore::finish_visits(WorkerState& worker, VisitBatch& batch) {
@@ -168,6 +168,12 @@ void EngineCore::finish_visit(WorkerState& worker, Visit& visit) {
   if (has_backlog_.load(std::memory_order_relaxed))
     worker.ledger->backlog_readers.push_back({&activation, activation.serial});
   bool has_new_input = await_reductions(worker, visit) || activation.mailbox.is_wait_over();
+  if (activation.is_unclassified && visit.has_begun_stage &&
+      activation.measurements.work.task_count >= kClassifiedTaskCount && activation.measurements.is_light()) {
+    classify_activation(activation);
+    worker.cost_model.finish_step(activation.cost);
+    erase_all(activation.tasks);
+  }
   if (activation.runs_inline) {
     if (visit.cpu_time > Duration{}) activation.visit_time = visit.cpu_time;
     if (!visit.compute_tasks.empty()) return queue_visit(worker, activation, true);
@@ -189,8 +195,7 @@ void EngineCore::finish_step(WorkerState& worker, Visit& visit) {
   update_load(worker, activation, activation.measurements.work.task_cpu_time);
   const auto [patch, step] = activation.id;
   if (!finished.end.continues || !finished.end.spawned.empty() ||
-      step >= std::min(activation.last_step, limits_.final_step) ||
-      queries_.is_remote({patch, step + 1}, worker.owner_cache)) {
+      step >= std::min(activation.last_step, limits_.final_step) || is_remote(worker, {patch, step + 1})) {
     ledger.finished_steps.emplace_back(&activation, std::move(finished));
     return;
   }

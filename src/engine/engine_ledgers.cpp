@@ -75,11 +75,11 @@ void Engine::apply_outputs(WorkerLedger& ledger) {
     if (get_table().get_contribution_bytes(contribution.key.round) != size_bytes)
       core_.get_table().set_contribution_bytes(core_.enter_safe_point(), contribution.key.round, size_bytes);
   }
-  for (auto& [message, sender, is_deferrable] : ledger.messages) {
-    const Step step = message.destination.step;
-    const std::uint64_t size_bytes = message.payload.size();
-    if (router_.send_message(std::move(message), is_deferrable)) window_.add_remote_bytes(step, size_bytes);
+  for (MessageGroup& group : ledger.message_groups) {
+    window_.add_remote_bytes(group.step, group.payload_bytes);
+    router_.send_group(std::move(group));
   }
+  for (PatchMessage& message : ledger.messages) router_.receive_message(std::move(message));
   for (auto& [step, load, successor] : ledger.samples) {
     if (step == sampler_.get_step()) sampler_.add_activation(load, {&successor, 1});
   }

@@ -6,6 +6,8 @@ namespace nudge {
 
 void Engine::set_tile_table(TileTable table) {
   const SafePoint safe_point = core_.enter_safe_point();
+  // The ledgers may hold messages for a lost owner. Once they are retained, the new table's replay routes them again.
+  if (!router_.has_table()) collect_ledgers();
   const Step known_step = router_.get_known_step();
   core_.set_last_move_step(safe_point, table.maps.rbegin()->first);
   router_.set_table(std::move(table));

@@ -7,7 +7,7 @@
 
 namespace nudge {
 
-/// All calls but get_demand are made under the node lock. A single worker calls acquire_job before each job that
+/// All calls but the first two are made under the node lock. A single worker calls acquire_job before each job that
 /// computes. Several workers do so before long tasks, before they sleep, at intervals, and as get_demand says.
 class TaskLender {
  public:
@@ -17,12 +17,14 @@ class TaskLender {
     kEveryJob,   ///< Before compute visits too.
   };
 
+  /// While the node lock is busy, a worker may ignore it, unless must_see_every_task.
   [[nodiscard]] virtual Demand get_demand() const = 0;
+  [[nodiscard]] virtual bool must_see_every_task() const = 0;
   /// NodeCounters::computed_step has grown.
   virtual void on_computed_step() = 0;
   /// For each ledger.
   virtual void on_tasks(const QueuedTaskTotals& totals) = 0;
-  /// With Demand::kEveryTask, under the activation's lock: the task starts next, and nothing else of it is running.
+  /// With must_see_every_task, under the activation's lock: the task starts next, and nothing else of it is running.
   virtual void on_task_start(Activation& activation, TaskIndex task) = 0;
   /// A worker starts compute tasks, or has found no work.
   virtual void on_dispatch() = 0;

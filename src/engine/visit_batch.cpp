@@ -212,8 +212,7 @@ bool VisitBatch::finish_step(Visit& visit, StepEnd step_end) {
   work.token_sum += activation.token;
   execution.add_to_summary(activation.token, step_end, work.summary);
   if (step >= visit.last_step || !step_end.continues || !step_end.spawned.empty() ||
-      execution.get_state().get_token() != activation.token ||
-      activation.measurements.longest_task_time > visit.max_task_time) {
+      execution.get_state().get_token() != activation.token || !activation.measurements.is_light()) {
     FinishedStep& finished = visit.finished_step.emplace(FinishedStep{std::move(step_end)});
     if (step == visit.last_step && visit.record_context != nullptr) {
       finished.create_records(activation, *visit.record_context);
@@ -231,7 +230,7 @@ void VisitBatch::count_compute_task(Visit& visit, Duration cpu_time) {
   const std::uint32_t kernel = activation.execution.get_graph().get_tasks()[selected_task_].kernel;
   cpu_time_ += cpu_time;
   visit.cpu_time += cpu_time;
-  activation.measurements.add_task_time(cpu_time);
+  activation.measurements.add_task_time(cpu_time, activation.max_short_task_time);
   results_.kernel_times.add_tasks({kernel, 1, cpu_time});
   results_.reexecuted_task_count += stage.step <= activation.last_repeated_step ? 1 : 0;
   results_.newest_stage = std::max(results_.newest_stage, {stage.step, stage.stage_index});

@@ -18,7 +18,7 @@ namespace nudge {
 struct SentMessage {
   PatchMessage message;
   Activation* sender = nullptr;  ///< Null unless its visit sent the message.
-  bool is_deferrable = false;    ///< See Router::send_message.
+  bool is_deferrable = false;    ///< See MessageGroup.
 };
 
 /// False for the result of another step that is not persistent.
@@ -49,9 +49,8 @@ struct Visit {
   Activation* activation = nullptr;
   std::vector<PatchMessage> messages;     ///< The visit leaves those of later stages.
   std::vector<TaskIndex> finished_tasks;  ///< Have run outside any visit.
-  /// The patch goes on to its next step, up to this one, unless it spawns, merges or exceeds `max_task_time`.
+  /// The patch goes on to its next step, up to this one, unless it spawns, merges or is no longer light.
   Step last_step;
-  Duration max_task_time{};
   RecordContext* record_context = nullptr;  ///< Null unless `last_step` is stored.
 
   // The results.

@@ -14,6 +14,7 @@ constexpr std::uint64_t kBytesPerSummedValue = 32;
 }  // namespace
 
 void WorkerLedger::clear() {
+  message_groups.clear();
   messages.clear();
   records.clear();
   step_work.clear();
@@ -30,9 +31,16 @@ void WorkerLedger::clear() {
   has_progress = false;
 }
 
-void WorkerLedger::add_message(SentMessage message) {
-  size_bytes += sizeof message + message.message.payload.size();
+void WorkerLedger::add_message(PatchMessage message) {
+  size_bytes += sizeof message + message.payload.size();
   messages.push_back(std::move(message));
+}
+
+void WorkerLedger::add_groups(MessageGrouper& grouper) {
+  const std::size_t old_count = message_groups.size();
+  grouper.take_groups(message_groups);
+  for (const MessageGroup& group : std::span(message_groups).subspan(old_count))
+    size_bytes += group.get_decoded_bytes();
 }
 
 void WorkerLedger::add_record(PatchRecord record) {
@@ -67,9 +75,9 @@ void WorkerLedger::add_step_work(std::map<Step, StepWork>& added) {
   added.clear();
 }
 
-bool WorkerLedger::is_urgent() const {
-  return has_progress || !finished_steps.empty() || !failures.empty() || size_bytes >= kMaxLedgerBytes;
-}
+bool WorkerLedger::is_full() const { return !failures.empty() || size_bytes >= kMaxLedgerBytes; }
+
+bool WorkerLedger::is_urgent() const { return has_progress || !finished_steps.empty() || is_full(); }
 
 bool WorkerLedger::is_due() const { return is_awaited() || size_bytes >= kDueLedgerBytes; }
 

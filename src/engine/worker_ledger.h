@@ -32,22 +32,27 @@ struct WorkerLedger {
 
   /// Keeps the allocations.
   void clear();
-  void add_message(SentMessage message);
+  void add_message(PatchMessage message);
+  /// Empties `grouper`.
+  void add_groups(MessageGrouper& grouper);
   void add_record(PatchRecord record);
   void add_contribution(Contribution& contribution, const Token& token);
   /// Empties `added`.
   void add_step_work(std::map<Step, StepWork>& added);
 
-  /// True if its worker must report it before the next job.
+  /// True if its worker must not start another job before it is applied.
+  [[nodiscard]] bool is_full() const;
+  /// True if it must be applied without waiting for the end of another job.
   [[nodiscard]] bool is_urgent() const;
   /// True if patches probably wait for what is in it.
   [[nodiscard]] bool is_awaited() const {
-    return !messages.empty() || !awaited_keys.empty() || !backlog_readers.empty();
+    return !message_groups.empty() || !messages.empty() || !awaited_keys.empty() || !backlog_readers.empty();
   }
   /// True if its worker should report it before the next job that computes.
   [[nodiscard]] bool is_due() const;
 
-  std::vector<SentMessage> messages;  ///< Those that could not be delivered directly.
+  std::vector<MessageGroup> message_groups;  ///< To the owners in the current TileTable.
+  std::vector<PatchMessage> messages;        ///< To this node. They could not be delivered directly.
   std::vector<PatchRecord> records;
   std::map<Step, StepWork> step_work;
   std::map<ReductionKey, PartialReduction> partials;

@@ -61,6 +61,7 @@ struct alignas(2 * kCacheLineBytes) WorkerState {
   std::vector<Activation*> popped_visits;
   std::vector<ReleasedActivation> released;
   std::vector<SentMessage> task_messages;
+  MessageGrouper grouper;
   std::vector<TaskIndex> compute_tasks;
   std::vector<TaskIdentity> task_identities;
 

@@ -30,8 +30,10 @@ class AuditSampler {
   void select_activation(const ActivationTable& table);
   /// True if an audit may be due at the start of any task of the ready queue.
   [[nodiscard]] bool awaits_task() const {
-    return audit_fraction_ > 0 || selected_id_.step > context_.counters.computed_step;
+    return samples_every_start() || selected_id_.step > context_.counters.computed_step;
   }
+  /// Thread-safe. False if on_task_start does nothing.
+  [[nodiscard]] bool samples_every_start() const { return audit_fraction_ > 0; }
   /// See TaskLender.
   void on_task_start(Activation& activation, TaskIndex task);
 

@@ -33,6 +33,7 @@ class LoanScheduler final : public TaskLender {
   void on_commit(Step step) { begin_step(step + 1); }
 
   [[nodiscard]] Demand get_demand() const override { return demand_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool must_see_every_task() const override { return audits_.samples_every_start(); }
   void on_computed_step() override;
   void on_tasks(const QueuedTaskTotals& totals) override;
   void on_task_start(Activation& activation, TaskIndex task) override { audits_.on_task_start(activation, task); }

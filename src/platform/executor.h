@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <functional>
 
 #include "base/ids.h"
 #include "platform/call_scope.h"
@@ -36,6 +37,9 @@ class JobSource {
   /// complete_job follows after a job, and then acquire_job. `cpu_time` is the sum over the job's parts.
   [[nodiscard]] virtual Job* try_next_job(std::size_t /*worker_index*/, Duration /*cpu_time*/) { return nullptr; }
 
+  /// After try_next_job has returned null, and while another thread holds the node lock. May return a job all the same.
+  [[nodiscard]] virtual Job* bypass_node_lock(std::size_t /*worker_index*/) { return nullptr; }
+
   // Under the node lock.
   virtual void complete_job(std::size_t worker_index, Duration cpu_time) = 0;
   /// Returns null if nothing is ready. The worker then sleeps until Executor::wake_worker, unless has_queued_job.
@@ -59,9 +63,11 @@ class Executor {
   virtual void set_job_source(JobSource& source) = 0;
   /// Makes one sleeping worker, if there is one, look for a job. Thread-safe, and cheap when none sleeps.
   virtual void wake_worker() = 0;
-  /// For JobSource::try_next_job. Does not call `function` if the node has stopped, nor without `must_wait` if another
-  /// thread holds the lock for more than a few microseconds.
-  virtual void run_under_node_lock(bool /*must_wait*/, absl::FunctionRef<void()> function) { function(); }
+  /// For JobSource::try_next_job. Returns false if another thread holds the node lock for longer than `timeout`. Does
+  /// not call `function` then, nor if the node has stopped.
+  virtual bool run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) = 0;
+  /// Thread-safe. Runs `callback` on the event loop, under the node lock.
+  virtual void post_callback(std::function<void()> callback) = 0;
   /// See CallSlot::inspect_call. Does nothing if the workers are not threads.
   virtual void inspect_call(std::size_t /*worker_index*/,
                             const std::function<void(const ApplicationCall&)>& /*inspect*/) const {}

@@ -19,8 +19,10 @@ namespace {
 /// With several workers the holder of the node lock runs on another core, and usually releases it sooner than a thread
 /// can sleep and wake. With one worker they may share a core, so nothing spins. See journal/worker-scheduling.md.
 constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
-/// The report of another worker ends within this time, and most callbacks of the event loop do not.
-constexpr Duration kMaxOptionalLockTime = std::chrono::microseconds(5);
+/// A worker that waits for the node lock looks for a job at these intervals.
+constexpr Duration kLockBypassInterval = std::chrono::microseconds(20);
+/// A pinned one does that for this long. Workers that sleep on the lock wake one after another.
+constexpr Duration kMaxPinnedLockPollingTime = std::chrono::milliseconds(2);
 /// A pinned worker that has no job polls for this long, since the node's other workers usually queue one soon.
 constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
@@ -65,10 +67,12 @@ struct alignas(2 * kCacheLineBytes) ThreadExecutor::Worker final : Waker {
   Duration poll_for_wake_up() {
     const Duration start_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
     const TimePoint deadline = std::chrono::steady_clock::now() + kMaxJobPollingTime;
+    is_polling.store(true, std::memory_order_relaxed);
     for (int wake_up_count = 0; wake_up_count == 0 && std::chrono::steady_clock::now() < deadline;) {
       std::this_thread::yield();
       sem_getvalue(&semaphore, &wake_up_count);
     }
+    is_polling.store(false, std::memory_order_relaxed);
     return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
   }
   void sleep() {
@@ -81,6 +85,7 @@ struct alignas(2 * kCacheLineBytes) ThreadExecutor::Worker final : Waker {
   std::thread thread;
   std::future<void> thread_end;
   std::atomic<bool> is_sleeping = true;
+  std::atomic<bool> is_polling = false;
   std::atomic<CallSlot*> call_slot = nullptr;
   std::atomic<std::uint64_t> progress_count = 0;
 };
@@ -106,7 +111,9 @@ void ThreadExecutor::wake_worker() {
   worker.is_sleeping = false;
   guard.unlock();
   NodeLock& lock = loop_.get_lock();
-  lock.is_held_by_this_thread() ? lock.wake_after_unlock(worker) : worker.wake();
+  // A worker that polls needs no system call, and can start while the lock is held.
+  const bool must_wait = lock.is_held_by_this_thread() && !worker.is_polling.load(std::memory_order_relaxed);
+  must_wait ? lock.wake_after_unlock(worker) : worker.wake();
 }
 
 bool ThreadExecutor::cancel_sleep(Worker& worker) {
@@ -117,15 +124,12 @@ bool ThreadExecutor::cancel_sleep(Worker& worker) {
   return true;
 }
 
-void ThreadExecutor::run_under_node_lock(bool must_wait, absl::FunctionRef<void()> function) {
+bool ThreadExecutor::run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) {
   NodeLock& lock = loop_.get_lock();
-  if (must_wait) {
-    lock.lock();
-  } else if (!lock.try_lock_polling(kMaxOptionalLockTime)) {
-    return;
-  }
+  if (!lock.try_lock_polling(timeout)) return false;
   const std::lock_guard guard(lock, std::adopt_lock);
   if (is_active()) function();
+  return true;
 }
 
 bool ThreadExecutor::is_active() const { return !loop_.is_stopped() && !CrashReporter::has_crashed(); }
@@ -193,18 +197,34 @@ void ThreadExecutor::run_jobs(Worker& worker, BufferCache& buffer_cache) {
   ThreadCpuClock cpu_clock;
   for (std::optional<Duration> cpu_time; is_active();) {
     Job* job = source_->try_next_job(worker.index, cpu_time.value_or(Duration{}));
+    NodeLock& lock = loop_.get_lock();
+    if (job == nullptr && !lock.try_lock()) {
+      job = wait_for_lock_or_job(worker);
+      cpu_clock.invalidate_reading();
+    }
     if (job == nullptr) {
-      NodeLock& lock = loop_.get_lock();
-      const bool was_free = lock.try_lock();
-      if (!was_free) lock.lock();
       const std::lock_guard guard(lock, std::adopt_lock);
       job = acquire_job(worker, cpu_time);
       if (job == nullptr) return;
-      if (!was_free || lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
+      if (lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
     }
     buffer_cache.set_capacity(BufferCache::compute_worker_capacity(workers_.size(), source_->get_state_bytes()));
     cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
   }
+}
+
+Job* ThreadExecutor::wait_for_lock_or_job(Worker& worker) {
+  NodeLock& lock = loop_.get_lock();
+  if (workers_.size() > 1) {
+    const TimePoint deadline = loop_.get_time() + (processors_.empty() ? Duration{} : kMaxPinnedLockPollingTime);
+    do {
+      if (lock.try_lock_polling(kLockBypassInterval)) return nullptr;
+      if (Job* job = is_active() ? source_->bypass_node_lock(worker.index) : nullptr) return job;
+      std::this_thread::yield();
+    } while (loop_.get_time() < deadline);
+  }
+  lock.lock();
+  return nullptr;
 }
 
 Job* ThreadExecutor::acquire_job(Worker& worker, std::optional<Duration> cpu_time) {

@@ -25,7 +25,8 @@ class ThreadExecutor final : public Executor {
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
   void set_job_source(JobSource& source) override { source_ = &source; }
   void wake_worker() override;
-  void run_under_node_lock(bool must_wait, absl::FunctionRef<void()> function) override;
+  bool run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) override;
+  void post_callback(std::function<void()> callback) override { loop_.post(std::move(callback)); }
   [[nodiscard]] const WorkerMonitor& get_monitor() const { return monitor_; }
 
   /// Before run_with_loop. If `processors` is not empty, each worker binds itself to the element at its index.
@@ -49,6 +50,8 @@ class ThreadExecutor final : public Executor {
 
   void run_worker(Worker& worker);
   void run_jobs(Worker& worker, BufferCache& buffer_cache);
+  /// Acquires the node lock, unless it returns a job that the worker can start without it.
+  [[nodiscard]] Job* wait_for_lock_or_job(Worker& worker);
   /// Returns null if the worker must sleep. `cpu_time` is that of the job that it has run, if any.
   [[nodiscard]] Job* acquire_job(Worker& worker, std::optional<Duration> cpu_time);
   /// Returns false if the worker has been woken already.

@@ -17,6 +17,17 @@ constexpr double kDecompressionSecondsPerByte = 1.2e-9;
 constexpr std::uint64_t kPiecesPerSample = 127;
 constexpr double kAveragedPieceCount = 8;
 
+bool has_large_piece(const RouteBatch& batch) {
+  const auto is_large = [](std::uint64_t size_bytes) { return size_bytes >= kMinCompressedPieceBytes; };
+  const auto get_payload_bytes = [](const PatchMessage& message) { return message.payload.size(); };
+  // A large payload is a piece of its own.
+  const auto has_large_payload = [&](const MessageGroup& group) {
+    return group.pieces.size() > 1 && std::ranges::any_of(group.pieces, is_large, &Buffer::size);
+  };
+  return !batch.states.empty() || std::ranges::any_of(batch.messages, is_large, get_payload_bytes) ||
+         std::ranges::any_of(batch.groups, has_large_payload);
+}
+
 /// Returns the share of the bytes that it has saved.
 double append_compressed_piece(const Buffer& piece, CompressedBatch& batch) {
   charge_simulated_time(from_seconds(kCompressionSecondsPerByte * static_cast<double>(piece.size())));
@@ -34,9 +45,7 @@ double append_compressed_piece(const Buffer& piece, CompressedBatch& batch) {
 
 std::optional<CompressedBatch> BatchCompressor::compress_batch(const RouteBatch& route_batch, double seconds_per_byte) {
   const double min_saved_share = (kCompressionSecondsPerByte + kDecompressionSecondsPerByte) / (2 * seconds_per_byte);
-  const auto is_large = [](const PatchMessage& message) { return message.payload.size() >= kMinCompressedPieceBytes; };
-  if (min_saved_share >= 1 || (route_batch.states.empty() && std::ranges::none_of(route_batch.messages, is_large)))
-    return std::nullopt;
+  if (min_saved_share >= 1 || !has_large_piece(route_batch)) return std::nullopt;
   CompressedBatch batch;
   bool has_packed_piece = false;
   for (const Buffer& piece : encode(route_batch)) {

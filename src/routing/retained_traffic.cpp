@@ -13,10 +13,10 @@ RetainedTraffic::RetainedTraffic(SpillFiles& files, std::uint64_t base_resident_
                                  std::function<std::uint64_t()> count_state_bytes)
     : files_(files), base_resident_bytes_(base_resident_bytes), count_state_bytes_(std::move(count_state_bytes)) {}
 
-void RetainedTraffic::add_message(RetainedMessage sent) {
-  const auto& [message, recipient] = open_part_.traffic->messages.emplace_back(std::move(sent));
-  // The factor covers the spare capacity of the vector, and the allocation of the payload.
-  extend_open_part(message.destination.step, recipient, 2 * sizeof(RetainedMessage) + message.payload.size());
+void RetainedTraffic::add_group(const MessageGroup& group) {
+  open_part_.traffic->groups.push_back(group);
+  // The factor covers the spare capacity of the vector.
+  extend_open_part(group.step, group.recipient, 2 * sizeof group + group.get_decoded_bytes());
 }
 
 void RetainedTraffic::add_state(const SentState& state) {

@@ -22,16 +22,10 @@ struct SentState {
   NUDGE_FIELDS(id, encoded_state, recipient)
 };
 
-struct RetainedMessage {
-  PatchMessage message;
-  NodeId recipient;
-  NUDGE_FIELDS(message, recipient)
-};
-
 struct SentTraffic {
   std::vector<SentState> states;
-  std::vector<RetainedMessage> messages;
-  NUDGE_FIELDS(states, messages)
+  std::vector<MessageGroup> groups;
+  NUDGE_FIELDS(states, groups)
 };
 
 /// Collects the traffic in *parts*, and spills each further part to a scratch file while the parts in memory exceed
@@ -49,7 +43,7 @@ class RetainedTraffic {
   RetainedTraffic(SpillFiles& files, std::uint64_t base_resident_bytes,
                   std::function<std::uint64_t()> count_state_bytes);
 
-  void add_message(RetainedMessage sent);
+  void add_group(const MessageGroup& group);
   void add_state(const SentState& state);
   /// A part that has a later step too is kept whole.
   void drop_steps_through(Step step);

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/patch_message.h"
+#include "routing/message_group.h"
 #include "transport/messenger.h"
 
 namespace nudge {
@@ -27,7 +27,19 @@ struct RouteBatch {
   std::vector<RoutedState> states;
   std::vector<PatchMessage> messages;
   DeliveryMark mark;
-  NUDGE_FIELDS(states, messages, mark)
+  std::vector<MessageGroup> groups;  ///< Only at the sender. Their messages arrive at the end of `messages`.
+
+  void serialize(Decoder& decoder) { decoder(states, messages, mark); }
+  void serialize(Encoder& encoder) {
+    cereal::size_type message_count = messages.size();
+    for (const MessageGroup& group : groups) message_count += group.message_count;
+    encoder(states, cereal::make_size_tag(message_count));
+    for (const PatchMessage& message : messages) encoder(message);
+    for (const MessageGroup& group : groups) {
+      for (const Buffer& piece : group.pieces) encoder.write_buffer(piece);
+    }
+    encoder(mark);
+  }
 };
 
 }  // namespace nudge

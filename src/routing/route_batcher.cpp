@@ -14,9 +14,6 @@ constexpr int kFlushDelayFactorInReduction = 200;
 /// Bounds what the early flushes after one idle period cost this node and its peers. See journal/multigrid.md.
 constexpr Duration kMaxIdleCredit = std::chrono::milliseconds(1);
 
-/// A mesh patch sends one tag to at most 4 neighbors. See journal/solver-speed.md.
-constexpr std::size_t kMinReplyFanOutCount = 5;
-
 /// A node that runs lost work again may neither begin a new stage nor become idle for long.
 constexpr std::uint64_t kMaxPendingBatchBytes = 4 << 20;
 
@@ -25,9 +22,9 @@ constexpr std::uint64_t kMaxPendingBatchBytes = 4 << 20;
 RouteBatcher::RouteBatcher(const Platform& platform, SendFunction send_batch)
     : platform_(platform), send_batch_(std::move(send_batch)), flush_timer_(platform.clock, [this] { flush_due(); }) {}
 
-void RouteBatcher::add_message(NodeId peer, PatchMessage message, bool is_deferrable) {
-  count_fan_out(message);
-  get_batch(peer, is_deferrable, sizeof message + message.payload.size()).messages.push_back(std::move(message));
+void RouteBatcher::add_group(MessageGroup group) {
+  if (group.answers_gather) is_everything_due_ |= std::exchange(reply_stage_, newest_stage_) != newest_stage_;
+  get_batch(group.recipient, group.is_deferrable, group.get_decoded_bytes()).groups.push_back(std::move(group));
 }
 
 void RouteBatcher::add_state(NodeId peer, RoutedState state) {
@@ -69,14 +66,6 @@ void RouteBatcher::flush_due() {
                          platform_.clock.get_time();
   if (delay > Duration::zero()) return flush_timer_.start_unless_pending(delay);
   flush_batches(false);
-}
-
-void RouteBatcher::count_fan_out(const PatchMessage& message) {
-  const bool is_continued = message.source == fan_out_.source && message.tag == fan_out_.tag &&
-                            message.destination.patch != fan_out_.last_destination;
-  fan_out_ = {message.source, message.tag, message.destination.patch, is_continued ? fan_out_.message_count + 1 : 1};
-  if (fan_out_.message_count != kMinReplyFanOutCount) return;
-  is_everything_due_ |= std::exchange(reply_stage_, newest_stage_) != newest_stage_;
 }
 
 RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable, std::uint64_t added_bytes) {

@@ -17,15 +17,15 @@ struct StagePosition {
 
 /// The flush rule: a batch waits until the node moves on to a new stage or runs out of work, which is when its peers
 /// need it, or until sending it costs a negligible share of the time that it has waited. A node that was
-/// just idle is limited by latency, so it spends that idle time on sending at once. A patch that sends one tag to many
-/// patches probably answers a gather, for which they all wait. That flushes the batches too, at most once per stage.
+/// just idle is limited by latency, so it spends that idle time on sending at once. The answer to a gather flushes the
+/// batches too, at most once per stage.
 class RouteBatcher {
  public:
   using SendFunction = std::function<void(NodeId peer, RouteBatch)>;
 
   RouteBatcher(const Platform& platform, SendFunction send_batch);
 
-  void add_message(NodeId peer, PatchMessage message, bool is_deferrable);
+  void add_group(MessageGroup group);
   void add_state(NodeId peer, RoutedState state);
   void clear();
 
@@ -51,15 +51,6 @@ class RouteBatcher {
     bool is_deferrable = true;
   };
 
-  /// The latest run of messages that one patch has sent with one tag.
-  struct FanOut {
-    PatchId source;
-    MessageTag tag = 0;
-    PatchId last_destination;
-    std::size_t message_count = 0;
-  };
-
-  void count_fan_out(const PatchMessage& message);
   RouteBatch& get_batch(NodeId peer, bool is_deferrable, std::uint64_t added_bytes);
   void flush_batches(bool includes_deferrable);
 
@@ -67,7 +58,6 @@ class RouteBatcher {
   SendFunction send_batch_;
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
-  FanOut fan_out_;
   std::optional<StagePosition> reply_stage_;  ///< The newest stage at the last reply to a gather.
   bool is_everything_due_ = false;
   bool has_open_reduction_ = false;

@@ -27,10 +27,16 @@ struct BatchingPair {
     }
   }
   [[nodiscard]] RouteBatcher& get_batcher() const { return sender.get_program<BatchingNode>()->batcher; }
-  void send_halo(bool is_deferrable = false) const {
-    get_batcher().add_message(receiver.get_platform().process.get_node_id(), {}, is_deferrable);
+  void send_messages(const std::vector<PatchMessage>& messages, bool is_deferrable) const {
+    MessageGrouper grouper;
+    for (const PatchMessage& message : messages)
+      grouper.add_message(receiver.get_platform().process.get_node_id(), message, is_deferrable);
+    std::vector<MessageGroup> groups;
+    grouper.take_groups(groups);
+    for (const MessageGroup& group : groups) get_batcher().add_group(group);
     get_batcher().flush_due();
   }
+  void send_halo(bool is_deferrable = false) const { send_messages({PatchMessage{}}, is_deferrable); }
   [[nodiscard]] std::int64_t count_sent_batches() const {
     return sender.get_program<BatchingNode>()->messenger.get_send_surplus(Protocol::kRouting);
   }
@@ -62,11 +68,10 @@ TEST(RouteBatcherTest, SendsTheFirstReplyToAGatherInEachStageAtOnce) {
   const BatchingPair pair;
   const auto count_batches_for_fan_out = [&](MessageTag tag, std::uint64_t message_count) {
     const std::int64_t initial_count = pair.count_sent_batches();
-    for (std::uint64_t index = 0; index < message_count; ++index) {
-      pair.get_batcher().add_message(pair.receiver.get_platform().process.get_node_id(),
-                                     {.destination = {.patch = {index}}, .tag = tag}, false);
-    }
-    pair.get_batcher().flush_due();
+    std::vector<PatchMessage> messages;
+    for (std::uint64_t index = 0; index < message_count; ++index)
+      messages.push_back({.destination = {.patch = {index}}, .tag = tag});
+    pair.send_messages(messages, false);
     return pair.count_sent_batches() - initial_count;
   };
   for (std::uint32_t stage_index = 0; stage_index < 2; ++stage_index) {

@@ -69,18 +69,12 @@ NodeId Router::find_owner(ActivationId id) const {
   return owner_cache_.find_owner(application_, table_, id);
 }
 
-bool Router::send_message(PatchMessage message, bool is_deferrable) {
-  if (message.destination.step <= committed_step_) return false;
-  const NodeId owner = find_owner(message.destination);
-  if (owner == self_) {
-    receive_message(std::move(message));
-    return false;
-  }
+void Router::send_group(MessageGroup group) {
+  if (group.step <= committed_step_) return;
   // A new epoch keeps the surviving owners of these steps, so a message that one of them has need not be sent again.
-  NUDGE_CHECK(message.destination.step <= newest_step_);
-  retained_.add_message({message, owner});
-  if (has_table()) batcher_.add_message(owner, std::move(message), is_deferrable);
-  return true;
+  NUDGE_CHECK(group.step <= newest_step_);
+  retained_.add_group(group);
+  if (has_table()) batcher_.add_group(std::move(group));
 }
 
 void Router::send_state(const ActivationSummary& summary, BufferChain encoded_state) {
@@ -130,7 +124,12 @@ void Router::send_batch(NodeId peer, RouteBatch batch) {
 void Router::receive_batch(NodeId sender, RouteBatch batch) {
   deliveries_.receive_mark(sender, batch.mark);
   for (const RoutedState& state : batch.states) callbacks_.deliver_state(state);
-  for (PatchMessage& message : batch.messages) receive_message(std::move(message));
+  constexpr std::size_t kPrefetchDistance = 8;
+  std::vector<PatchMessage>& messages = batch.messages;
+  for (std::size_t index = 0; index < messages.size() + kPrefetchDistance; ++index) {
+    if (index < messages.size()) callbacks_.prefetch_destination(messages[index].destination.patch);
+    if (index >= kPrefetchDistance) receive_message(std::move(messages[index - kPrefetchDistance]));
+  }
 }
 
 void Router::receive_message(PatchMessage message) {
@@ -169,9 +168,10 @@ std::map<NodeId, RouteBatch> Router::route_traffic(const SentTraffic& traffic,
     batches[find_owner(sent.id)].states.push_back(
         {sent.encoded_state, view_->find_rank(sent.recipient) ? Step{} : interrupted_step_});
   }
-  for (const auto& [message, recipient] : traffic.messages) {
-    if (message.destination.step > committed_step_ && !is_delivered(recipient))
-      batches[find_owner(message.destination)].messages.push_back(message);
+  for (const MessageGroup& group : traffic.groups) {
+    if (group.step <= committed_step_ || is_delivered(group.recipient)) continue;
+    for (PatchMessage& message : group.decode_messages())
+      batches[find_owner(message.destination)].messages.push_back(std::move(message));
   }
   return batches;
 }

@@ -35,6 +35,7 @@ class Router {
   struct Callbacks {
     /// Returns false, without taking the message, unless its destination is a live or finished activation on this node.
     std::function<bool(PatchMessage&)> deliver_message;
+    std::function<void(PatchId)> prefetch_destination;  ///< Some calls of deliver_message in advance.
     /// The same state may be delivered more than once.
     std::function<void(const RoutedState&)> deliver_state;
     std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
@@ -63,15 +64,15 @@ class Router {
   /// The last step that is known to have the same owners as `step`.
   [[nodiscard]] Step get_last_step_of_owners(Step step) const;
   /// False if the owner is this node, or is not known yet.
-  [[nodiscard]] bool is_remote(ActivationId id) const { return is_remote(id, owner_cache_); }
+  [[nodiscard]] bool is_remote(ActivationId id) const { return find_remote_owner(id, owner_cache_).has_value(); }
   /// This and get_last_step_of_owners are thread-safe between the calls of on_view, set_table and drop_maps_through.
-  [[nodiscard]] bool is_remote(ActivationId id, OwnerCache& cache) const {
-    return id.step <= known_step_ && cache.find_owner(application_, table_, id) != self_;
+  [[nodiscard]] std::optional<NodeId> find_remote_owner(ActivationId id, OwnerCache& cache) const {
+    const NodeId owner = id.step <= known_step_ ? cache.find_owner(application_, table_, id) : self_;
+    return owner == self_ ? std::nullopt : std::optional(owner);
   }
 
-  /// From a task of a patch on this node. Returns true if the message leaves the node. With `is_deferrable`, it is
-  /// probably not needed before a reduction that is still open.
-  bool send_message(PatchMessage message, bool is_deferrable);
+  /// The recipient is the result of find_remote_owner, with a table of the same epoch as the current one.
+  void send_group(MessageGroup group);
   /// For an activation that is_remote.
   void send_state(const ActivationSummary& summary, BufferChain encoded_state);
   /// For a message to a patch on this node. Holds it if its destination is not live yet.

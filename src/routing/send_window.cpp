@@ -4,6 +4,8 @@ namespace nudge {
 namespace {
 
 constexpr std::uint64_t kProbeIntervalBytes = 2 << 20;
+/// What a recipient that lags spends on an allocation and an index entry, until the message is spilled.
+constexpr std::uint64_t kBacklogBytesPerMessage = 160;
 
 struct WindowProbe {
   static constexpr MessageTraits kTraits{Protocol::kRouting, 11, Lane::kHalo};
@@ -39,7 +41,8 @@ void SendWindow::on_view() {
 
 void SendWindow::count_batch(NodeId peer, const RouteBatch& batch) {
   std::uint64_t& size_bytes = unprobed_bytes_[peer];
-  for (const PatchMessage& message : batch.messages) size_bytes += sizeof message + message.payload.size();
+  for (const MessageGroup& group : batch.groups)
+    size_bytes += group.get_decoded_bytes() + group.message_count * kBacklogBytesPerMessage;
   if (size_bytes < kProbeIntervalBytes) return;
   unconfirmed_bytes_ += size_bytes;
   messenger_.send(peer, WindowProbe{std::exchange(size_bytes, 0)});

@@ -43,7 +43,7 @@ TEST(TrafficReplayerTest, FillsTheBacklogOnlyIfTheRecipientStalls) {
   ReplayingNode& node = *machine.get_program<ReplayingNode>();
   const std::vector<std::byte> payload(ReplayingNode::kMessageBytes);
   for (int index = 0; index < kMessageCount; ++index)
-    node.retained.add_message({{.payload = Buffer::copy_from(payload)}, NodeId{1}});
+    node.retained.add_group({NodeId{1}, Step{}, 1, payload.size(), {Buffer::copy_from(payload)}});
   node.replayer.start_replay();
   simulator.run_for(std::chrono::seconds(10));
   EXPECT_GT(node.backlog_bytes, 0U);

@@ -58,6 +58,8 @@ struct HardwareProfile {
 
   /// Every reading of the clock is later than the one before, as on real hardware, also within one callback.
   bool is_clock_strictly_increasing = false;
+  /// While the event loop is busy, workers that have another job find the node lock held.
+  bool has_lock_contention = false;
   double background_cpu_fraction = 0;  ///< Of each core, taken by other programs.
   StallProfile stalls;
   double task_slowdown = 1;    ///< A task's CPU time over the time that it charges, which excludes its real arithmetic.

@@ -175,6 +175,16 @@ void SimulatedCpu::wake_worker() {
   schedule_worker(worker - workers_.begin());
 }
 
+bool SimulatedCpu::is_node_lock_busy(Duration timeout) const {
+  return profile_.has_lock_contention && get_loop_free_time() > timeline_.get_time() + timeout;
+}
+
+bool SimulatedCpu::run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) {
+  if (is_node_lock_busy(timeout)) return false;
+  function();
+  return true;
+}
+
 void SimulatedCpu::schedule_worker(std::size_t worker_index) {
   timeline_.schedule_at(workers_[worker_index].busy_until, [this, worker_index] { run_worker(worker_index); });
 }
@@ -209,6 +219,8 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
   const SimulatedTimeScope overhead;
   const std::optional<Duration> cpu_time = std::exchange(worker.job_cpu_time, std::nullopt);
   Job* job = source_ == nullptr ? nullptr : source_->try_next_job(worker_index, cpu_time.value_or(Duration{}));
+  if (job == nullptr && source_ != nullptr && !is_halted_ && workers_.size() > 1 && is_node_lock_busy({}))
+    job = source_->bypass_node_lock(worker_index);
   if (job == nullptr && cpu_time && !is_halted_) source_->complete_job(worker_index, *cpu_time);
   if (job == nullptr && source_ != nullptr && !is_halted_) job = source_->acquire_job(worker_index);
   longest_callback_time_ = std::max(longest_callback_time_, overhead.get_charged_time());

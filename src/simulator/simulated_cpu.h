@@ -35,12 +35,13 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
   void set_job_source(JobSource& source) override { source_ = &source; }
   void wake_worker() override;
+  bool run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) override;
 
   [[nodiscard]] bool are_all_workers_awake() const override { return awake_count_ == workers_.size(); }
   [[nodiscard]] WorkerTimes measure_worker_times() const override;
 
   /// Runs `callback` in the event loop's next turn.
-  void post_callback(std::function<void()> callback);
+  void post_callback(std::function<void()> callback) override;
   /// As post_callback, but the turn starts inside this call if the loop is idle. Not for use inside a callback.
   void dispatch_callback(std::function<void()> callback);
   /// Returns the index of a new I/O thread. On one core, where no two threads run at once, that is kLoopThreadIndex.
@@ -83,6 +84,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   [[nodiscard]] Duration get_loop_free_time() const { return thread_free_times_[kLoopThreadIndex]; }
   /// The time from which the I/O threads leave a core to each awake worker.
   [[nodiscard]] Duration find_core_free_time() const;
+  /// See HardwareProfile::has_lock_contention.
+  [[nodiscard]] bool is_node_lock_busy(Duration timeout) const;
   [[nodiscard]] Duration draw_stall_interval();
   /// Delays the I/O threads and the awake workers by the stalls that have begun. Precedes whatever they execute.
   void apply_stalls();

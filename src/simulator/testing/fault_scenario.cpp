@@ -51,6 +51,7 @@ HardwareProfile draw_profile(SeededRandom& random) {
   profile.link_timeout = random.draw_element(std::array{2s, 5s, 20s});
   profile.handshake_timeout = random.draw_element(std::array{2s, 20s});
   if (random.draw_boolean(0.15)) profile.tunnels = {.tail_exponent = random.draw_element(std::array{1.0, 2.5})};
+  profile.has_lock_contention = profile.is_clock_strictly_increasing;
   return profile;
 }
 
