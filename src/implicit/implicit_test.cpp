@@ -2,7 +2,9 @@
 
 #include <cmath>
 #include <numbers>
+#include <set>
 
+#include "graph/stage_graph.h"
 #include "mesh/cell_fields.h"
 #include "mesh/testing/profiles.h"
 #include "simulator/simulation_run.h"
@@ -98,6 +100,42 @@ TEST(KrylovSolve, GivesTheSameSolutionWithAndWithoutAPreconditioner) {
     EXPECT_GT(get_count(plain_step, plain.iterations), 60);
     EXPECT_LT(get_count(steps[1], plain.iterations), 30);
     EXPECT_EQ(get_count(steps[2], plain.iterations), 0) << "the last solution is the guess";
+  }
+}
+
+/// Records what the stages of step 2, which follows the refinement, declare.
+class RecordingSimulation final : public SimulationBase {
+ public:
+  explicit RecordingSimulation(const SimulationBase& simulation) : SimulationBase(simulation) {}
+
+  void build_stage(const StageInfo& stage, StageBuilder& builder) const override {
+    SimulationBase::build_stage(stage, builder);
+    if (stage.step.value != 2) return;
+    StageGraph graph;
+    SimulationBase::build_stage(stage, graph);
+    const std::lock_guard lock(mutex_);
+    for (const StageGraph::Port& port : graph.get_sends()) sent_messages.emplace(stage.patch, port.peer, port.tag);
+    for (const StageGraph::Port& port : graph.get_receives())
+      received_messages.emplace(port.peer, stage.patch, port.tag);
+    for (const ContributionSpec& contribution : graph.get_contributions()) rounds.insert(contribution.round);
+  }
+
+  mutable std::set<std::tuple<PatchId, PatchId, MessageTag>> sent_messages, received_messages;
+  mutable std::set<std::uint64_t> rounds;
+
+ private:
+  mutable std::mutex mutex_;
+};
+
+TEST(KrylovSolve, NeedsOneReductionPerIterationAndLeavesNoMessageUnreceived) {
+  for (const bool is_preconditioned : {false, true}) {
+    const ConvectionProgram program(2, is_preconditioned, {.restart_length = 200});
+    const RecordingSimulation simulation(program.simulation);
+    const double iteration_count = get_count(run_simulation(simulation, 2).back(), program.iterations);
+    EXPECT_GT(iteration_count, 10);
+    // The others are the first and the last residual, the count of iterations, and the election of the solver's root.
+    EXPECT_EQ(simulation.rounds.size(), iteration_count + (is_preconditioned ? 4 : 3)) << is_preconditioned;
+    EXPECT_EQ(simulation.sent_messages.size(), simulation.received_messages.size()) << is_preconditioned;
   }
 }
 

@@ -25,13 +25,18 @@ struct Cursor {
   std::uint8_t has_prefetched = 0;
   std::uint8_t has_regrid_plan = 0;
   std::uint32_t branch_count = 0;    ///< With `operation`, identifies one execution of it on all patches.
-  std::uint32_t exchange_count = 0;  ///< Halo exchanges completed or abandoned. A whole subcycle counts as one.
+  std::uint32_t exchange_count = 0;  ///< Numbers the next halo exchange. A whole subcycle counts as one.
   std::uint16_t substep = 0;
   std::uint8_t is_predicting = 0;        ///< 1 while a substep runs without its flux corrections. See subcycle.cpp.
   std::uint8_t has_source_schedule = 0;  ///< Only in a patch that --from has converted. See inherited_reductions.h.
   std::uint32_t attempt = 0;
   std::array<std::uint32_t, kMaxLoopDepth> iterations{};  ///< By loop depth - 1.
 
+  /// Other messages are numbered from this on. Tags that ascend in time are the cheapest for the runtime to check.
+  [[nodiscard]] std::uint32_t get_branch_sequence() const { return branch_count << 8U; }
+  [[nodiscard]] std::uint32_t get_next_exchange_count() const {
+    return std::max(exchange_count + 1, get_branch_sequence());
+  }
   /// All loops have ended by then, so the summary takes the place of `iterations`.
   void set_regrid_summary(const RegridSummary& summary) {
     iterations = {static_cast<std::uint32_t>(summary.change), static_cast<std::uint32_t>(summary.refining_links),

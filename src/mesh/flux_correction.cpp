@@ -150,7 +150,7 @@ void FluxCorrection::compile(Program& program) {
 
 /// In a subcycle a fine patch sends the fluxes of each substep separately, so it needs no flux register.
 MessageChannel FluxCorrection::get_channel(const PatchStage& stage, int fine_substep) const {
-  return {index, stage.get_cursor().branch_count, stage.get_substep_time(fine_substep == 1)};
+  return {index, stage.get_cursor().get_branch_sequence(), stage.get_substep_time(fine_substep == 1)};
 }
 
 void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {

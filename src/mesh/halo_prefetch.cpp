@@ -31,7 +31,9 @@ std::span<const Field> get_prefetched_fields(const PatchStage& stage) {
 
 HaloExchange get_prefetch_exchange(const PatchStage& stage) {
   const Operation& operation = stage.get_operation();
-  const std::uint32_t sequence = stage.get_cursor().exchange_count + (operation.get_exchanged_fields().empty() ? 0 : 1);
+  const std::uint32_t sequence = operation.get_exchanged_fields().empty()
+                                     ? stage.get_cursor().exchange_count
+                                     : stage.get_cursor().get_next_exchange_count();
   return {stage, get_prefetched_fields(stage), MessageChannel(operation.prefetch_target, sequence), kAllLinks,
           stage.program.operations[operation.prefetch_target]->field_specs};
 }
@@ -88,7 +90,7 @@ void count_halo_exchanges(PatchStage& stage) {
   Cursor& cursor = stage.get_cursor();
   const bool has_prefetched = should_prefetch(stage);
   if (!operation.get_exchanged_fields().empty() && !operation.scope.is_in_subcycle) {
-    ++cursor.exchange_count;
+    cursor.exchange_count = cursor.get_next_exchange_count();
     cursor.has_prefetched = 0;
   }
   if (has_prefetched) cursor.has_prefetched = 1;
@@ -96,7 +98,7 @@ void count_halo_exchanges(PatchStage& stage) {
 
 void abandon_prefetch(PatchStage& stage) {
   Cursor& cursor = stage.get_cursor();
-  cursor.exchange_count += std::exchange(cursor.has_prefetched, 0);
+  if (std::exchange(cursor.has_prefetched, 0) != 0) cursor.exchange_count = cursor.get_next_exchange_count();
 }
 
 }  // namespace nudge::mesh

@@ -166,7 +166,7 @@ class EndSubstepOperation final : public Operation {
     Cursor& cursor = stage.get_cursor();
     if (++cursor.substep < 1U << stage.get_location().level) return scope.repeat_start;
     cursor.substep = 0;
-    ++cursor.exchange_count;
+    cursor.exchange_count = cursor.get_next_exchange_count();
     return index + 1;
   }
 };

@@ -141,7 +141,7 @@ void ExchangeOperation::for_each_parcel(const PatchStage& stage, const ExchangeP
   // Neighbors on other levels agree on when a substep ends, and not on when it starts.
   const int finer_level_count = stage.program.topology.get_options().max_level - stage.get_location().level;
   const std::uint64_t time = scope.is_in_subcycle ? stage.get_substep_time() + (1U << finer_level_count) - 1 : 0;
-  const MessageChannel channel(index, stage.get_cursor().branch_count << 8U | round, time);
+  const MessageChannel channel(index, stage.get_cursor().get_branch_sequence() | round, time);
   function(stage.id, channel.get_tag(), std::optional<std::size_t>());
   for (std::size_t link_index = 0; link_index < stage.get_links().size(); ++link_index) {
     const Link& link = stage.get_links()[link_index];

@@ -140,7 +140,7 @@ ByteRange ParticleKernel::get_id_counter_range(const PatchStage& stage, std::siz
 
 /// These take the tags of the operation before this one, which has no tasks.
 MessageTag ParticleKernel::get_task_tag(const PatchStage& stage, int task_index, std::size_t message) const {
-  const std::uint32_t sequence = stage.get_cursor().branch_count << 8U | task_index;
+  const std::uint32_t sequence = stage.get_cursor().get_branch_sequence() | task_index;
   return MessageChannel(index - 1, sequence, stage.get_substep_time()).get_tag() - message;
 }
 

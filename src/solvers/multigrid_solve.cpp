@@ -83,7 +83,9 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block());
     if (const std::optional<Field> field = find_replaced_correction(stage)) builder.writes(get_current_block(*field));
-    return declare_contributions(stage, builder);
+    declare_contributions(stage, builder);
+    if (!get_status(stage).has_result) discard_traces(stage, builder);
+    return;
   }
   if (get_status(stage).has_action(KrylovAction::kStart))
     return declare_mode_tasks(stage, builder, get_stage_grid(stage).interpolates_traces);
@@ -91,6 +93,7 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (get_status(stage).has_action(KrylovAction::kTestGuess)) {
     declare_setup(stage, builder);
   } else if (get_status(stage).has_action(KrylovAction::kTestSolution)) {
+    discard_traces(stage, builder);
     declare_test(stage, builder);
   } else {
     declare_cycle(stage, builder);
@@ -133,6 +136,12 @@ void MultigridSolve::declare_test(const PatchStage& stage, StageBuilder& builder
   declare_sends(stage, builder, get_channel(stage, kTestExchange));
   builder.add_task(end_test_task_).reads(blocks_.hierarchy).reads(history_block_);
   declare_receives(stage, builder, get_channel(stage, kTestExchange));
+}
+
+/// Messages that no task receives stay in the mailbox until the step ends, and slow a step with many solves.
+void MultigridSolve::discard_traces(const PatchStage& stage, StageBuilder& builder) const {
+  declare_receives(stage, builder.add_task(stage.program.await_task, 0, TaskKind::kCommunication),
+                   get_channel(stage, 0));
 }
 
 void MultigridSolve::declare_sends(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const {

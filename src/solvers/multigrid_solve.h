@@ -90,6 +90,8 @@ class MultigridSolve final : public FourierSolve {
   void declare_setup(const PatchStage& stage, StageBuilder& builder) const;
   void declare_cycle(const PatchStage& stage, StageBuilder& builder) const;
   void declare_test(const PatchStage& stage, StageBuilder& builder) const;
+  /// Receives the empty messages that the stage before has declared for a cycle that does not follow.
+  void discard_traces(const PatchStage& stage, StageBuilder& builder) const;
   void declare_sends(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const;
   void declare_receives(const PatchStage& stage, StageBuilder& builder, MessageChannel channel) const;
 
