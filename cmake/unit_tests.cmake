@@ -42,6 +42,9 @@ nudge_add_test(outage_during_speculative_contributions fault_campaign ARGUMENTS 
 nudge_add_test(failed_stop_record fault_campaign ARGUMENTS --paused-stop --first-seed 20426 --seeds 1)
 nudge_add_test(paused_stop_at_first_commit fault_campaign ARGUMENTS --paused-stop --first-seed 20780 --seeds 1)
 
+add_executable(tracer_application tests/tracer_application.cpp)
+target_link_libraries(tracer_application PRIVATE nudge)
+
 add_executable(crashing_application tests/crashing_application.cpp)
 target_link_libraries(crashing_application PRIVATE nudge)
 

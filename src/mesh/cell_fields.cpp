@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "mesh/descriptor.h"
+#include "mesh/stored_particles.h"
 
 namespace nudge::mesh {
 namespace {
@@ -72,7 +73,8 @@ CellFieldReader::CellFieldReader(const Configuration& configuration)
     field_blocks_.push_back(get_current_block({index}));
     variable_count += options.component_count;
   }
-  if (fields_.empty()) throw Error("the run has no persistent field to export");
+  if (fields_.empty() && list_stored_species(configuration).empty())
+    throw Error("the run has no persistent field to export");
   variables_ = create_field_spec(topology_, "variables", {.component_count = variable_count});
 }
 

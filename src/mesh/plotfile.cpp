@@ -142,8 +142,9 @@ void PlotfileWriter::write_headers() {
     cell_sizes += format_axes(cell_size) + "\n";
   }
   std::ofstream file = open_plotfile_part(directory_ / "Header");
-  file << fmt::format("HyperCLaw-V1.1\n{}\n{}\n{}\n{}\n{}\n", variable_names_.size(), fmt::join(variable_names_, "\n"),
-                      topology_.get_dimension_count(), time_, level_count - 1);
+  file << fmt::format("HyperCLaw-V1.1\n{}\n", variable_names_.size());
+  for (const std::string& name : variable_names_) file << name << "\n";
+  file << fmt::format("{}\n{}\n{}\n", topology_.get_dimension_count(), time_, level_count - 1);
   // The two zeros select Cartesian coordinates and no boundary data.
   file << fmt::format("{}\n{}\n{}\n{}\n{}\n{}0\n0\n", format_axes(options.lower), format_axes(options.upper), ratios,
                       domains, steps, cell_sizes);

@@ -187,7 +187,8 @@ void compact_particles(TaskContext& task, BlockId block, std::span<const ByteRan
       const std::size_t size = std::min(addition->size(), std::min(end, total_bytes) - begin);
       std::copy_n(addition->data(), size, &bytes[begin]);
       begin += size;
-      if ((*addition = addition->subspan(size)).empty()) ++addition;
+      *addition = addition->subspan(size);
+      if (addition->empty()) ++addition;
     }
   };
   std::uint64_t gap_offset = 0;

@@ -24,6 +24,7 @@ NetcdfWriter::NetcdfWriter(const mesh::Configuration& configuration, Step step, 
       level_(level),
       cells_(select_level_cells(topology_, level, box)),
       file_(path) {
+  if (fields_.get_fields().empty()) throw_error("there is no field to export, and NetCDF files have no particles");
   double cell_count = 1;
   for (int axis = 0; axis < 3; ++axis) cell_count *= static_cast<double>(cells_.upper[axis] - cells_.lower[axis]);
   if (cell_count > kMaxNetcdfCellCount) {
