@@ -43,7 +43,8 @@ LogIndex VoterManager::find_acknowledged_index() const {
 void VoterManager::handle_tick(const ReplicatedState& head) {
   const TimePoint now = platform_.clock.get_time();
   const RaftCore& core = get_core();
-  std::erase_if(stalled_until_, [&](const auto& entry) { return entry.second < now; });
+  for (auto* deadlines : {&stalled_until_, &probation_until_})
+    std::erase_if(*deadlines, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(progress_,
                 [&](const auto& entry) { return find_server(core.get_configuration(), entry.first) == nullptr; });
   for (const Server& server : core.get_configuration()) {
@@ -65,7 +66,7 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
     progress.is_within_margin =
         is_needed && now <= progress.committed.deadline + timeouts_.get_irreplaceable_voter_margin();
     progress.is_kept = progress.is_within_margin || (is_needed && now <= progress.slow_until);
-    if (progress.committed.is_late && !progress.is_kept) stalled_until_[server.id] = now + timeouts_.penalty;
+    update_penalty(server, progress, now);
     progress.is_awaited = match_index >= core.get_configuration_index() && !stalled_until_.contains(server.id) &&
                           !server.is_voter && is_irreplaceable(server.id, head);
   }
@@ -82,6 +83,18 @@ void VoterManager::handle_tick(const ReplicatedState& head) {
   const NodeId self = platform_.process.get_node_id();
   const Member* member = head.find_member(self);
   if (progress_[self].committed.is_late || (member != nullptr && !member->is_active())) hand_over_leadership(head);
+}
+
+void VoterManager::update_penalty(const Server& server, const Progress& progress, TimePoint now) {
+  const TimePoint end_time = now + timeouts_.penalty;
+  const auto probation = probation_until_.find(server.id);
+  if (progress.committed.is_late) {
+    if (!progress.is_kept) stalled_until_[server.id] = end_time;
+    if (probation != probation_until_.end()) probation->second = end_time;
+  } else if (!server.is_voter && progress.match_index >= get_core().get_configuration_index() &&
+             probation == probation_until_.end() && stalled_until_.erase(server.id) > 0) {
+    probation_until_[server.id] = end_time;
+  }
 }
 
 bool VoterManager::needs_restarted_voters(const ReplicatedState& head) const {

@@ -60,6 +60,8 @@ class VoterManager {
   [[nodiscard]] bool can_regain_majority(const ReplicatedState& head) const;
   /// True if the cluster has 5 working voters only with the member `id`.
   [[nodiscard]] bool is_irreplaceable(NodeId id, const ReplicatedState& head) const;
+  /// Stalls a late server, and ends that once it keeps up as a standby.
+  void update_penalty(const Server& server, const Progress& progress, TimePoint now);
   void hand_over_leadership(const ReplicatedState& head);
   [[nodiscard]] const RaftCore& get_core() const { return *replica_.get_server(); }
 
@@ -68,6 +70,8 @@ class VoterManager {
   LogReplica& replica_;
   std::map<NodeId, Progress> progress_;
   std::map<NodeId, TimePoint> stalled_until_;
+  /// The servers whose penalty has ended early. One that is late again before this time gets the whole penalty.
+  std::map<NodeId, TimePoint> probation_until_;
   std::optional<TimePoint> restart_time_;  ///< Set while needs_restarted_voters holds.
   bool needs_review_ = true;
 };

@@ -89,16 +89,21 @@ class VoterPlanner {
 
   [[nodiscard]] std::optional<Configuration> plan_growth() const {
     Configuration next = configuration_;
-    const auto standby = std::find_if(next.begin(), next.end(), [](const Server& server) { return !server.is_voter; });
-    if (standby != next.end()) {
-      standby->is_voter = true;
-      return health_.is_caught_up(standby->id) ? std::optional(next) : std::nullopt;
+    for (Server& server : next) {
+      if (server.is_voter || !health_.is_caught_up(server.id)) continue;
+      server.is_voter = !health_.is_stalled(server.id) || count_live_voters() < kMinNodeCount;
+      if (server.is_voter) return next;
     }
+    // A stalled standby may never catch up, so it does not hold up the addition of another.
+    const auto is_catching_up = [&](const Server& server) {
+      return !server.is_voter && !health_.is_stalled(server.id);
+    };
+    if (next.size() >= 2 * kTargetVoterCount || std::ranges::any_of(next, is_catching_up)) return std::nullopt;
     const bool is_full = fit_voter_count_ >= kTargetVoterCount;
     if (is_full && !domain_counts_.has_shared_rack()) return std::nullopt;
 
     const Member* candidate = find_best_candidate();
-    if (candidate == nullptr || !is_needed(*candidate)) return std::nullopt;
+    if (candidate == nullptr) return std::nullopt;
     if (const Member* voter = is_full ? find_voter_in_fullest_domain() : nullptr;
         is_full && domain_counts_.count_neighbors(*candidate, voter) >= domain_counts_.count_neighbors(*voter, voter)) {
       return std::nullopt;
@@ -143,17 +148,22 @@ class VoterPlanner {
 
   [[nodiscard]] const Member* find_best_candidate() const {
     for (const Fitness fitness : {Fitness::kFit, Fitness::kDegraded, Fitness::kDraining, Fitness::kStalled}) {
-      const Member* candidate = find_candidate(members_.get_view(), configuration_, domain_counts_,
-                                               [&](const Member& member) { return get_fitness(member) == fitness; });
+      const Member* candidate =
+          find_candidate(members_.get_view(), configuration_, domain_counts_,
+                         [&](const Member& member) { return get_fitness(member) == fitness && is_needed(member); });
       if (candidate != nullptr) return candidate;
     }
     return nullptr;
   }
 
-  /// Whether the voters need a further one of the fitness of `candidate`.
+  /// Whether the voters need a further one of the fitness of `candidate`. A stalled one that could be among 5 stays a
+  /// standby, which shows at once when its disk works again.
   [[nodiscard]] bool is_needed(const Member& candidate) const {
-    return is_fit(candidate) || count_live_voters() < kMinNodeCount ||
-           (can_vote(candidate) && working_voter_count_ < compute_required_voter_count());
+    if (is_fit(candidate) || count_live_voters() < kMinNodeCount) return true;
+    if (can_vote(candidate)) return working_voter_count_ < compute_required_voter_count();
+    return !candidate.is_draining && working_voter_count_ < kTargetVoterCount &&
+           std::cmp_greater_equal(std::ranges::count(members_.get_view().get_members(), false, &Member::is_draining),
+                                  kTargetVoterCount);
   }
 
   /// An unfit standby stays while it is needed and there is no better one, and a degraded voter until it has a
