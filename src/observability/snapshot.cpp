@@ -44,6 +44,7 @@ using WorkerCounts = std::map<Duration, double>;
 struct IntervalUsage {
   double worker_time_s = 0;
   std::array<double, kCauseCount> lost_times_s{};
+  double frozen_time_s = 0;  ///< The part of the absence during which the nodes were members.
   double migration_count = 0;
   double lent_task_count = 0;
   Step computed_step;
@@ -52,6 +53,7 @@ struct IntervalUsage {
   IntervalUsage& operator+=(const IntervalUsage& other) {
     worker_time_s += other.worker_time_s;
     for (std::size_t cause = 0; cause < kCauseCount; ++cause) lost_times_s[cause] += other.lost_times_s[cause];
+    frozen_time_s += other.frozen_time_s;
     migration_count += other.migration_count;
     lent_task_count += other.lent_task_count;
     computed_step = std::max(computed_step, other.computed_step);
@@ -108,11 +110,14 @@ double measure_overlap_s(Duration begin, Duration end, Duration other_begin, Dur
 IntervalUsage measure_row(const NodeRow& row, Duration begin, Duration end) {
   IntervalUsage usage = measure_interval(row.timeline, begin, end);
   const std::vector<CounterReading>& readings = row.timeline.readings;
+  usage.frozen_time_s = usage.lost_times_s[kAbsenceCause];
   for (const auto& [loss_time, join_time] : row.outages) {
     double time_s = measure_overlap_s(begin, end, loss_time, join_time);
     if (!readings.empty()) {
-      time_s -= measure_overlap_s(std::max(begin, loss_time), std::min(end, join_time), readings.front().time,
-                                  readings.back().time);
+      const double covered_time_s = measure_overlap_s(std::max(begin, loss_time), std::min(end, join_time),
+                                                      readings.front().time, readings.back().time);
+      time_s -= covered_time_s;
+      usage.frozen_time_s = std::max(0.0, usage.frozen_time_s - covered_time_s * row.timeline.worker_count);
     }
     usage.worker_time_s += time_s * row.timeline.worker_count;
     usage.lost_times_s[kAbsenceCause] += time_s * row.timeline.worker_count;
@@ -150,7 +155,8 @@ Json list_cluster_fractions(const IntervalUsage& usage, const WorkerCounts& coun
         entry->second * measure_overlap_s(begin, end, entry->first, next == counts.end() ? end : next->first);
     max_count = std::max(max_count, entry->second);
   }
-  return list_fractions(usage, max_count > 0 ? member_time_s / max_count / to_seconds(end - begin) : 1);
+  const double present_time_s = std::max(0.0, member_time_s - usage.frozen_time_s);
+  return list_fractions(usage, max_count > 0 ? present_time_s / max_count / to_seconds(end - begin) : 1);
 }
 
 /// `origin` is the start of the whole timeline.

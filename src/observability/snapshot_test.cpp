@@ -133,6 +133,25 @@ TEST(DashboardTest, ChartAndLegendAgreeOnTheAbsentWorkersAfterAPause) {
   EXPECT_NEAR(data["windows"][0]["lost_fractions"][5].get<double>(), 0.375, 1e-9);
 }
 
+TEST(DashboardTest, FrozenMembersAreAbsentInTheChart) {
+  RunTotals totals{.wall_time = 30s, .worker_count = 4};
+  totals.members.add_view(nullptr, View(Epoch{1}, Step{},
+                                        {{.id = NodeId{1}, .name = "n0", .worker_count = 2},
+                                         {.id = NodeId{2}, .name = "n1", .worker_count = 2}}));
+  totals.members.add_time(30s, false);
+  TimelineRecorder frozen;
+  for (int second = 0; second <= 30; ++second) {
+    if (second <= 10 || second >= 22) frozen.add_reading({.time = second * 1s});
+  }
+  const Json data =
+      build_dashboard_data({.cluster = {.totals = totals},
+                            .timelines = {record_timeline("n0", 0, 30), {"n1", 2, frozen.list_readings()}},
+                            .end_time = 30s});
+  const Json& fractions = data["windows"][0]["lost_fractions"];
+  EXPECT_NEAR(fractions[0].get<double>(), 0.15, 1e-9);
+  EXPECT_NEAR(fractions[5].get<double>(), 0.2, 1e-9);
+}
+
 TEST(DashboardTest, ListsTheStartAndEndOfAPause) {
   EXPECT_EQ(build_data_after_loss()["pause_events"],
             Json::parse(R"([{"time_s": 50.0, "reason": "Unreachable: n1."}, {"time_s": 70.0, "reason": ""}])"));

@@ -25,12 +25,6 @@ const CAUSE_DETAILS = [
    action: "Give each worker its own core, with --pin."},
 ].map(({group = "overhead", label, ...rest}) => ({...rest, group, label: label ? `overhead: ${label}` : group}));
 
-/** The fractions in the order of CAUSES. */
-function groupLostTime(lostTime) {
-  return CAUSES.map(({label}) => sumValues(CAUSE_DETAILS.filter(({group}) => group === label)
-      .map(({key}) => lostTime[key])));
-}
-
 /** The largest first. */
 function listCauseRows(lostTime, hasAllNodes) {
   return [...CAUSE_DETAILS].sort((left, right) => lostTime[right.key] - lostTime[left.key])

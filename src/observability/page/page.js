@@ -142,10 +142,8 @@ function renderPage() {
   drawRateChart("steal-chart", period, "migrations_per_s", "patches");
   drawRateChart("loan-chart", period, "lent_tasks_per_s", "tasks");
   drawStepChart(period);
-  const isWholeRun = period === data.windows[0] && data.report.steps_committed > 0;
-  const fractions = isWholeRun ? groupLostTime(data.lost_time) : period.lost_fractions;
   getElement("cause-legend").replaceChildren(
-      ...describeCauses(fractions).map((text, cause) => createLegendEntry(CAUSES[cause].color, text)));
+      ...describeCauses(period.lost_fractions).map((text, cause) => createLegendEntry(CAUSES[cause].color, text)));
 }
 
 function setZoom(index) {
