@@ -63,7 +63,16 @@ def test_outage_is_summarized() -> None:
     assert "2 epochs, 1 evictions (0 false)" in result.stderr
 
 
+def test_run_continues_without_a_rack() -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 16, "--cost-scale", 1000, "--nodes-per-host", 2,
+                       "--nodes-per-rack", 4, "--outage", "rack-loss,1,2,1000", "--verbose")
+    assert "4 evictions (0 false)" in result.stderr and "computes step" not in result.stderr
+
+
 @pytest.mark.parametrize(("options", "expected_message"), [
+    ("--outage rack-loss,1,0,1", "needs --nodes-per-rack"),
+    ("--nodes-per-rack 2 --outage rack-loss,4,0,1", "MACHINES 4, but it must be 1 to 3"),
+    ("--nodes-per-rack 3 --nodes-per-host 2", "no multiple of --nodes-per-host 2"),
     ("--outage flood,1,0,1", "the valid names are silence"),
     ("--outage silence,6,0,1", "MACHINES 6, but it must be 1 to 5"),
     ("--outage silence,1,0,nan", "DURATION nan"),

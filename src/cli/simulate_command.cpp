@@ -46,6 +46,8 @@ struct SimulateOptions {
   std::vector<std::tuple<std::string, std::size_t, double, double>> outages;
   std::vector<std::tuple<std::string, std::size_t, double>> outage_rates;
   std::vector<std::tuple<std::string, double, std::size_t, double, double>> degradations;
+  std::size_t nodes_per_host = 1;
+  std::size_t nodes_per_rack = 0;
   double start_skew_s = 0;
   bool checks_promises = false;
   std::optional<double> speed_ratio;
@@ -82,6 +84,10 @@ void bind_outage_options(CLI::App& command, SimulateOptions& options) {
       ->type_name("KIND,SEVERITY,NODE,START,DURATION")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command.add_option("--nodes-per-host", options.nodes_per_host, "Consecutive nodes that share a failure domain")
+      ->check(require_integer(1));
+  command.add_option("--nodes-per-rack", options.nodes_per_rack, "Consecutive nodes that share a rack; see rack-loss")
+      ->check(require_integer(1));
   command.add_option("--start-skew", options.start_skew_s, "The nodes start within this many seconds")
       ->check(require_number(0, 100));
 }
@@ -142,9 +148,12 @@ std::size_t choose_thread_count(const SimulateOptions& options) {
 }
 
 void add_outages(const SimulateOptions& options, SimulationOptions& simulation) {
-  const auto check_machine_count = [&](const char* option, std::size_t machine_count) {
-    if (machine_count < 1 || machine_count > options.run.node_count)
-      throw_error("{} has MACHINES {}, but it must be 1 to {}", option, machine_count, options.run.node_count);
+  const auto check_machine_count = [&](const char* option, const std::string& name, std::size_t machine_count) {
+    const std::size_t unit_size = parse_outage_name(name) == OutageKind::kRackLoss ? options.nodes_per_rack : 1;
+    if (unit_size == 0) throw_error("{} {} needs --nodes-per-rack", option, name);
+    const std::size_t max_count = 1 + (options.run.node_count - 1) / unit_size;
+    if (machine_count < 1 || machine_count > max_count)
+      throw_error("{} has MACHINES {}, but it must be 1 to {}", option, machine_count, max_count);
   };
   const auto is_valid_time = [](double time_s) { return time_s >= 0 && time_s <= kMaxOutageSeconds; };
   const auto check_times = [&](const char* option, double start_s, double duration_s) {
@@ -153,13 +162,13 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
                   kMaxOutageSeconds);
   };
   for (const auto& [name, machine_count, start_s, duration_s] : options.outages) {
-    check_machine_count("--outage", machine_count);
+    check_machine_count("--outage", name, machine_count);
     check_times("--outage", start_s, duration_s);
     simulation.outages.push_back(
         {parse_outage_name(name), machine_count, from_seconds(start_s), from_seconds(duration_s)});
   }
   for (const auto& [name, machine_count, count_per_minute] : options.outage_rates) {
-    check_machine_count("--outage-rate", machine_count);
+    check_machine_count("--outage-rate", name, machine_count);
     const bool is_valid = count_per_minute >= kMinOutageRate && count_per_minute <= kMaxOutageRate;
     if (!is_valid)
       throw_error("--outage-rate has PER_MINUTE {}, but it must be {} to {}", count_per_minute, kMinOutageRate,
@@ -184,6 +193,10 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
 }
 
 SimulationOptions build_simulation_options(const SimulateOptions& options, const Workload& workload) {
+  if (options.nodes_per_rack % options.nodes_per_host != 0) {
+    throw_error("--nodes-per-rack {} is no multiple of --nodes-per-host {}", options.nodes_per_rack,
+                options.nodes_per_host);
+  }
   SimulationOptions simulation{.added_node_count = options.added_node_count,
                                .added_node_step = {options.added_node_step}};
   const HardwareProfile profile = get_hardware_profile(options.network, options.run.node_count);
@@ -196,6 +209,8 @@ SimulationOptions build_simulation_options(const SimulateOptions& options, const
       .machine = {.worker_count = options.run.worker_count, .has_archive = !options.run.archive_directory.empty()},
       .speed_ratio = options.speed_ratio.value_or(profile.speed_ratio),
       .link_delay = from_seconds(options.link_delay_ms / 1000),
+      .nodes_per_failure_domain = options.nodes_per_host,
+      .nodes_per_rack = options.nodes_per_rack,
       .discards_chunk_data = are_machines_isolated(options) &&
                              options.run.node_count * options.run.worker_count >= kMinDiscardingWorkerCount,
       .node = build_node_options(options.run, workload, build_node_identity(*workload.application, workload.scale))};

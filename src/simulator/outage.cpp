@@ -15,9 +15,9 @@
 namespace nudge {
 namespace {
 
-constexpr std::array kOutageNames{"silence",    "partition", "freeze",     "no-new-links",    "dead-link",
-                                  "dead-paths", "few-paths", "power-loss", "coordinator-loss"};
-static_assert(kOutageNames.size() == static_cast<std::size_t>(OutageKind::kCoordinatorLoss) + 1);
+constexpr std::array kOutageNames{"silence",    "partition", "freeze",     "no-new-links",     "dead-link",
+                                  "dead-paths", "few-paths", "power-loss", "coordinator-loss", "rack-loss"};
+static_assert(kOutageNames.size() == static_cast<std::size_t>(OutageKind::kRackLoss) + 1);
 
 constexpr Duration kMinRandomDuration = std::chrono::seconds(2);
 constexpr Duration kMaxRandomDuration = std::chrono::seconds(60);
@@ -66,7 +66,7 @@ OutageKind parse_outage_name(const std::string& name) {
 
 std::function<void()> begin_outage(Simulator& simulator, OutageKind kind, const std::vector<MachineIndex>& machines,
                                    SeededRandom& random, double path_fraction) {
-  if (kind == OutageKind::kPowerLoss || kind == OutageKind::kCoordinatorLoss) {
+  if (kind >= OutageKind::kPowerLoss) {
     for (const MachineIndex index : machines) simulator.get_machine(index).cut_power();
     return [&simulator, machines] {
       for (const MachineIndex index : machines) {
@@ -85,8 +85,12 @@ std::function<void()> begin_outage(Simulator& simulator, OutageKind kind, const 
   };
 }
 
-OutageScheduler::OutageScheduler(Simulator& simulator, std::uint64_t seed, CoordinatorFinder find_coordinator)
-    : simulator_(simulator), random_(seed), find_coordinator_(std::move(find_coordinator)) {}
+OutageScheduler::OutageScheduler(Simulator& simulator, std::uint64_t seed, CoordinatorFinder find_coordinator,
+                                 std::size_t nodes_per_rack)
+    : simulator_(simulator),
+      random_(seed),
+      find_coordinator_(std::move(find_coordinator)),
+      nodes_per_rack_(nodes_per_rack) {}
 
 void OutageScheduler::schedule_outage(const Outage& outage) {
   simulator_.schedule(outage.delay, [this, outage] { start_outage(outage); });
@@ -134,6 +138,15 @@ std::vector<MachineIndex> OutageScheduler::choose_machines(const Outage& outage)
   const std::size_t machine_count = simulator_.get_machine_count();
   NUDGE_CHECK(outage.machine_count > 0 && outage.machine_count <= machine_count);
   std::set<MachineIndex> machines;
+  if (outage.kind == OutageKind::kRackLoss) {
+    NUDGE_CHECK(nodes_per_rack_ > 0 && (outage.machine_count - 1) * nodes_per_rack_ < machine_count);
+    std::set<std::size_t> racks;
+    while (racks.size() < outage.machine_count) racks.insert(random_.draw_index(machine_count) / nodes_per_rack_);
+    for (MachineIndex index = 0; index < machine_count; ++index) {
+      if (racks.contains(index / nodes_per_rack_)) machines.insert(index);
+    }
+    return {machines.begin(), machines.end()};
+  }
   if (outage.kind == OutageKind::kCoordinatorLoss && find_coordinator_) {
     if (const std::optional<MachineIndex> coordinator = find_coordinator_()) machines.insert(*coordinator);
   }

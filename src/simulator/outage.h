@@ -22,6 +22,7 @@ enum class OutageKind : std::uint8_t {
   kFewPaths,         ///< Only that fraction of their paths works.
   kPowerLoss,        ///< The machines start again at the end.
   kCoordinatorLoss,  ///< A power loss that includes the coordinator.
+  kRackLoss,         ///< A power loss of a whole rack.
 };
 
 [[nodiscard]] std::vector<std::string> list_outage_names();
@@ -36,7 +37,7 @@ enum class OutageKind : std::uint8_t {
 
 struct Outage {
   OutageKind kind = OutageKind::kSilence;
-  std::size_t machine_count = 1;  ///< Chosen at random.
+  std::size_t machine_count = 1;  ///< Chosen at random. For kRackLoss it counts racks.
   Duration delay{};               ///< Until it begins.
   Duration duration{};
 };
@@ -53,7 +54,8 @@ class OutageScheduler {
  public:
   using CoordinatorFinder = std::function<std::optional<MachineIndex>()>;
 
-  OutageScheduler(Simulator& simulator, std::uint64_t seed, CoordinatorFinder find_coordinator = {});
+  OutageScheduler(Simulator& simulator, std::uint64_t seed, CoordinatorFinder find_coordinator = {},
+                  std::size_t nodes_per_rack = 0);
 
   void schedule_outage(const Outage& outage);
   void schedule_random_outages(const OutageRate& rate);
@@ -69,6 +71,7 @@ class OutageScheduler {
   Simulator& simulator_;
   SeededRandom random_;
   CoordinatorFinder find_coordinator_;
+  std::size_t nodes_per_rack_;
   std::map<MachineIndex, Duration> end_times_;
   std::vector<std::function<void()>> end_functions_;  ///< Empty once called.
   bool has_ended_ = false;

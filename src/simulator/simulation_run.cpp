@@ -37,8 +37,9 @@ SimulationRun::SimulationRun(const Application& application, const SimulationOpt
       cluster_(application, options.cluster),
       injector_(cluster_, options.faults, mix_bits(options.cluster.simulator.seed + 1)),
       archive_injector_(cluster_, count_archive_faults(options), mix_bits(options.cluster.simulator.seed + 3)),
-      outages_(cluster_.get_simulator(), mix_bits(options.cluster.simulator.seed + 2),
-               [this] { return cluster_.find_coordinator(); }),
+      outages_(
+          cluster_.get_simulator(), mix_bits(options.cluster.simulator.seed + 2),
+          [this] { return cluster_.find_coordinator(); }, options.cluster.nodes_per_rack),
       recorder_(cluster_.get_simulator(), outages_) {
   cluster_.add_observer(recorder_);
   if (options.faults.fault_count == 0) return;
