@@ -92,9 +92,11 @@ class Network {
   virtual void set_persistent_peers(const std::vector<NodeId>& /*peers*/) {}
   /// Tests the open link to a member from end to end, because an expected message is late.
   virtual void probe_link(NodeId /*peer*/) {}
-  /// Starts to open up to one link to `peer` for each link thread, of which a node may have none. They must not outlive
-  /// this object. Their failures are not reported to the handler.
-  [[nodiscard]] virtual std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId /*peer*/) { return {}; }
+  /// Starts to open links to `peer` for the messages of `lane`: up to one per link thread for the bulk lane, and up to
+  /// one for another. They must not outlive this object. Their failures are not reported to the handler.
+  [[nodiscard]] virtual std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId /*peer*/, Lane /*lane*/) {
+    return {};
+  }
 
   /// Whether a message to `peer` would leave without waiting for a handshake.
   [[nodiscard]] virtual bool is_connected(NodeId peer) const = 0;

@@ -30,11 +30,13 @@ class SimulatedNetwork::OutgoingDataLink final : public DataLink {
   LinkId id_;
 };
 
-std::vector<std::unique_ptr<DataLink>> SimulatedNetwork::open_data_links(NodeId peer) {
+std::vector<std::unique_ptr<DataLink>> SimulatedNetwork::open_data_links(NodeId peer, Lane lane) {
   std::vector<std::unique_ptr<DataLink>> data_links;
   const auto main_link = links_by_peer_.find(peer);
-  if (main_link == links_by_peer_.end()) return data_links;
-  for (const std::size_t thread_index : link_thread_indexes_) {
+  if (main_link == links_by_peer_.end() || link_thread_indexes_.empty()) return data_links;
+  ++opened_group_count_;
+  for (std::size_t index = 0; index < (lane == Lane::kBulk ? link_thread_indexes_.size() : 1); ++index) {
+    const std::size_t thread_index = link_thread_indexes_[(opened_group_count_ + index) % link_thread_indexes_.size()];
     const LinkId id{random_.draw_bits()};
     connect_link(links_[id] = {.id = id,
                                .machine = main_link->second->machine,

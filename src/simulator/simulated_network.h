@@ -33,7 +33,7 @@ class SimulatedNetwork final : public Network {
   void disconnect(NodeId peer) override;
   void set_persistent_peers(const std::vector<NodeId>& peers) override;
   /// Each is a connection of its own, whose packets are charged to a link thread at both ends.
-  [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer) override;
+  [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer, Lane lane) override;
   [[nodiscard]] bool is_connected(NodeId peer) const override;
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const override;
   [[nodiscard]] std::size_t get_peer_count() const override;
@@ -147,6 +147,7 @@ class SimulatedNetwork final : public Network {
   std::array<std::deque<LinkId>, kLaneCount> waiting_links_;
   bool is_send_scheduled_ = false;
   std::vector<std::size_t> link_thread_indexes_;
+  std::size_t opened_group_count_ = 0;
   std::size_t accepted_data_link_count_ = 0;
   std::deque<LinkId> waiting_data_links_;
   bool is_data_link_send_scheduled_ = false;

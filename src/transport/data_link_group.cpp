@@ -17,21 +17,23 @@ constexpr Duration kMaxDataLinkRetryDelay = std::chrono::minutes(10);
 
 }  // namespace
 
-DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, std::size_t size_bytes,
+DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, Lane lane, std::size_t size_bytes,
                                      std::uint64_t unacknowledged_bytes, TimePoint now) {
-  if (size_bytes < kMinDataLinkMessageBytes || now < retry_time_) return nullptr;
+  if (lane == Lane::kControl || size_bytes < kMinDataLinkMessageBytes || now < retry_time_) return nullptr;
   use_time_ = now;
-  if (links_.empty() && network.is_connected(peer)) links_ = network.open_data_links(peer);
-  if (links_.empty()) return nullptr;
-  const std::size_t used_count = std::min<std::size_t>(1 + unacknowledged_bytes / kBytesPerUsedLink, links_.size());
-  DataLink& link = *links_[next_index_++ % used_count];
+  Links& links = lane == Lane::kBulk ? bulk_links_ : urgent_links_;
+  if (links.empty() && network.is_connected(peer)) links = network.open_data_links(peer, lane);
+  if (links.empty()) return nullptr;
+  const std::size_t used_count = std::min<std::size_t>(1 + unacknowledged_bytes / kBytesPerUsedLink, links.size());
+  DataLink& link = *links[used_count > 1 ? next_index_++ % used_count : 0];
   return link.get_state() == DataLink::State::kOpen ? &link : nullptr;
 }
 
 bool DataLinkGroup::check_links(TimePoint oldest_send_time, TimePoint now) {
-  if (links_.empty()) return true;
+  if (bulk_links_.empty() && urgent_links_.empty()) return true;
   const auto has_failed = [](const auto& link) { return link->get_state() == DataLink::State::kFailed; };
-  if (now - oldest_send_time >= kDataLinkTimeout || std::ranges::any_of(links_, has_failed)) {
+  if (now - oldest_send_time >= kDataLinkTimeout || std::ranges::any_of(bulk_links_, has_failed) ||
+      std::ranges::any_of(urgent_links_, has_failed)) {
     // Failures that are far apart do not add up.
     if (retry_time_ < now - kMaxDataLinkRetryDelay) retry_delay_ = {};
     retry_delay_ = std::clamp(2 * retry_delay_, kMinDataLinkRetryDelay, kMaxDataLinkRetryDelay);
@@ -41,6 +43,11 @@ bool DataLinkGroup::check_links(TimePoint oldest_send_time, TimePoint now) {
   }
   close_links();
   return false;
+}
+
+void DataLinkGroup::close_links() {
+  bulk_links_.clear();
+  urgent_links_.clear();
 }
 
 }  // namespace nudge

@@ -11,17 +11,20 @@ namespace nudge {
 /// The links are only an optimization: until they are open, and after any trouble, messages take the main link.
 class DataLinkGroup {
  public:
-  /// Returns the link for a message of the bulk lane, or null for the main link. Starts to open the links if they would
-  /// be used. `unacknowledged_bytes` are those of all messages to `peer`.
-  [[nodiscard]] DataLink* select_link(Network& network, NodeId peer, std::size_t size_bytes,
+  /// Returns the link for a message of `lane`, or null for the main link. Starts to open the links if they would be
+  /// used. `unacknowledged_bytes` are those of all messages to `peer`.
+  [[nodiscard]] DataLink* select_link(Network& network, NodeId peer, Lane lane, std::size_t size_bytes,
                                       std::uint64_t unacknowledged_bytes, TimePoint now);
   /// Call periodically with the time at which the oldest unacknowledged message took one of the links, or with `now`.
   /// Returns false if it has closed them, because they are idle, stalled or broken.
   [[nodiscard]] bool check_links(TimePoint oldest_send_time, TimePoint now);
-  void close_links() { links_.clear(); }
+  void close_links();
 
  private:
-  std::vector<std::unique_ptr<DataLink>> links_;
+  using Links = std::vector<std::unique_ptr<DataLink>>;
+
+  Links bulk_links_;
+  Links urgent_links_;  ///< For halos and migrations, which must not wait behind the megabytes in a bulk link's socket.
   std::size_t next_index_ = 0;
   TimePoint use_time_;
   TimePoint retry_time_ = TimePoint::min();

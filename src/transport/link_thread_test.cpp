@@ -28,7 +28,7 @@ class LinkThreadTest : public testing::TestWithParam<bool> {
   }
   void open_links(const TestEndpoint& receiver, std::size_t expected_count = 3) {
     sender.add_peer(receiver);
-    links = sender.run_locked([&] { return sender.network->open_data_links(receiver.id); });
+    links = sender.run_locked([&] { return sender.network->open_data_links(receiver.id, Lane::kBulk); });
     ASSERT_EQ(links.size(), expected_count);
   }
   [[nodiscard]] bool wait_for_state(DataLink::State state) {

@@ -138,9 +138,8 @@ std::vector<NodeId> ReroutingNetwork::get_neighbors() const {
 }
 
 void ReroutingNetwork::send_directly(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
-  if (retained.lane != Lane::kBulk) return send_on_main_link(id, peer, retained);
   const TimePoint now = clock_.get_time();
-  DataLink* link = peer.data_links.select_link(links_, id, get_size_bytes(retained.message.payload),
+  DataLink* link = peer.data_links.select_link(links_, id, retained.lane, get_size_bytes(retained.message.payload),
                                                peer.stream.get_retained_bytes(), now);
   if (link == nullptr) return send_on_main_link(id, peer, retained);
   retained.is_on_direct_link = true;
@@ -172,8 +171,14 @@ void ReroutingNetwork::close_data_links() {
 void ReroutingNetwork::check_data_links(NodeId id, Peer& peer) {
   const TimePoint now = clock_.get_time();
   TimePoint oldest_send_time = now;
-  for (const PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages())
-    oldest_send_time = std::min(oldest_send_time, retained.data_link_time.value_or(now));
+  bool is_urgent_message_overdue = false;
+  for (const PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
+    const TimePoint send_time = retained.data_link_time.value_or(now);
+    oldest_send_time = std::min(oldest_send_time, send_time);
+    is_urgent_message_overdue |= retained.lane != Lane::kBulk && now - send_time >= kPeerCheckInterval;
+  }
+  // A step waits for that message, and only traffic on the main link shows that the path is dead.
+  if (is_urgent_message_overdue) probe_link(id);
   if (!peer.data_links.check_links(oldest_send_time, now)) resend_data_link_messages(id, peer);
 }
 

@@ -13,7 +13,7 @@ namespace nudge {
 /// Wraps the platform's links. A message to a member takes the direct link and is retained until it is acknowledged.
 /// If that link makes no progress, probes search for a path through other members, and the messages follow on it.
 /// So a member counts as stalled or failed only if no path reaches it. Other peers get the links' own behavior.
-/// Large messages of the bulk lane take data links in turn, and their numbers restore the order.
+/// Large messages outside the control lane take data links, and their numbers restore the order.
 /// See journal/rerouting.md.
 class ReroutingNetwork final : public Network, private NetworkHandler {
  public:

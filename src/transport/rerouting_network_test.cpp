@@ -369,5 +369,30 @@ TEST_F(DataLinkTest, SurvivesResetsAndBlocksOfAllLinksToThePeer) {
   expect_no_failure();
 }
 
+/// Member 0 also has an open data link for halos to member 1.
+class HaloLinkTest : public DataLinkTest {
+ protected:
+  HaloLinkTest() {
+    send_halo();
+    simulator.run_for(10s);
+  }
+  void send_halo() { get_member(0).send_message(get_member(1), Lane::kHalo, 100'000); }
+};
+
+TEST_F(HaloLinkTest, CarriesLargeHalos) {
+  get_links(0).break_data_links(/*is_silent=*/true);
+  send_halo();
+  EXPECT_FALSE(wait_for_delivery(1s));
+  EXPECT_TRUE(wait_for_delivery(6s));
+  expect_no_failure();
+}
+
+TEST_F(HaloLinkTest, DeadPathIsBypassedBeforeTheLinkTimesOut) {
+  block_link(0, 1);
+  send_halo();
+  EXPECT_TRUE(wait_for_delivery(2s));
+  expect_no_failure();
+}
+
 }  // namespace
 }  // namespace nudge

@@ -120,15 +120,17 @@ class LinkTable final : public TcpNetwork {
     for (const NodeId peer : peers) open_link(peer);
   }
 
-  [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer) override {
+  [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer, Lane lane) override {
     std::vector<std::unique_ptr<DataLink>> links;
     const std::optional<Address> address = link_thread_count_ > 0 ? handler_->find_address(peer) : std::nullopt;
     if (!address) return links;
     // Each local link has an arena of its own, and only one copy to make, so one is enough.
     const bool is_local = is_connected(peer) && links_by_peer_.at(peer).front()->is_private();
+    // For a local peer, the other lanes are not worth the memory of further arenas.
+    const std::size_t link_count = lane == Lane::kBulk ? (is_local ? 1 : link_threads_.size()) : (is_local ? 0 : 1);
     // The first links are used most, so they are on other threads for the next peer.
-    ++opened_group_count_;
-    for (std::size_t index = 0; index < link_threads_.size() && !(is_local && index > 0); ++index) {
+    opened_group_count_ += link_count > 0 ? 1 : 0;
+    for (std::size_t index = 0; index < link_count; ++index) {
       LinkThread& thread = link_threads_[(opened_group_count_ + index) % link_threads_.size()];
       links.push_back(thread.open_link(peer, *address, is_local));
     }
