@@ -22,3 +22,9 @@ example from a patch's neighbors.
 The share of 1 is kept for the 8 to 13% on `steal_storm`. Within 2% of their former times were `heavy_patch` and `solver` on 4 nodes of 8 workers,
 `interior_backlog` on the same, `short_steps` on 8 of 8, and `drift` and `campaign` on 3 of 10. `heavy_patch`, `drift`, `steal_storm` and `short_steps` on
 16 nodes of 1 worker were identical. No digest changed. It was not timed on real nodes.
+
+## The real cause: loans
+
+The explanation above was wrong. A trace of 64 nodes showed that the late chains had taken the same 40 ms in the step before, so they were predicted. They were not even chains: the two
+tasks are independent, and overlap on their owner. They ran on *thieves*, which ran the tasks of one patch one at a time on its one copy. Loans prefer the most work per byte, so they chose
+exactly these patches. A task of a patch of up to 1 MiB now runs on a further copy if the first is in use.

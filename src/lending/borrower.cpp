@@ -14,6 +14,9 @@ constexpr double kReturnIntervalInMessages = 1000;
 /// They also leave at this size, so that a thief does not hold the results of a whole loan.
 constexpr std::uint64_t kMaxUnsentBytes = 1 << 20;
 
+/// Up to this size, a task whose patch is in use runs on a further copy instead of waiting. See journal/long-chains.md.
+constexpr std::uint64_t kMaxDuplicatedPatchBytes = 1 << 20;
+
 /// Sets the ids of forwarded tasks apart from those of the LoanTable. Their low 32 bits stay the owner's, for traces.
 constexpr LentTaskId kForwardedBit = LentTaskId{1} << 63U;
 
@@ -37,7 +40,7 @@ struct Borrower::PatchCopy {
   BufferChain encoded_execution;
   std::optional<std::byte> poison;
   std::optional<PatchExecution> execution;  ///< Decoded by the first task's worker.
-  bool is_running = false;                  ///< Its tasks run one at a time, so that their effects can be told apart.
+  bool is_running = false;  ///< A copy runs one task at a time, so that their effects can be told apart.
   bool has_owner_left = false;
   float estimated_seconds = 0;
 };
@@ -217,6 +220,8 @@ std::pair<Job*, double> Borrower::start_job(std::size_t worker_index) {
   const auto next = find_next_task();
   NUDGE_CHECK(next != queue_.end() && !job.work.patch);
   job.work = std::move(queue_.extract(next).mapped());
+  if (const PatchCopy& patch = *job.work.patch; patch.is_running)
+    job.work.patch = std::make_shared<PatchCopy>(PatchCopy{patch.owner, patch.encoded_execution, patch.poison});
   job.work.patch->is_running = true;
   job.result = {.id = job.work.task.id};
   job.start_time = context_.platform.clock.get_time();
@@ -251,7 +256,10 @@ void Borrower::complete_job(std::size_t worker_index) {
 }
 
 Borrower::Queue::const_iterator Borrower::find_next_task() const {
-  return std::ranges::find_if(queue_, [](const auto& entry) { return !entry.second.patch->is_running; });
+  return std::ranges::find_if(queue_, [](const auto& entry) {
+    const PatchCopy& patch = *entry.second.patch;
+    return !patch.is_running || get_size_bytes(patch.encoded_execution) <= kMaxDuplicatedPatchBytes;
+  });
 }
 
 void Borrower::cancel_tasks(NodeId owner, const CancelMessage& message) {

@@ -130,6 +130,19 @@ TEST_F(LoanTest, SpreadsTheTasksOfOnePatchWithAndWithoutReductions) {
   }
 }
 
+TEST_F(LoanTest, ThiefRunsTheTasksOfOnePatchOnSeveralWorkers) {
+  options.cluster.machine.worker_count = 4;
+  std::map<MachineIndex, Duration> end_times;
+  std::size_t overlapping_task_count = 0;
+  on_borrowed_task = [&](Machine& thief, TaskContext& /*task*/) {
+    const Duration end_time = std::exchange(end_times[thief.get_index()], thief.get_time() + application.task_time);
+    overlapping_task_count += thief.get_time() < end_time ? 1 : 0;
+  };
+  start_run();
+  run->run_until_finished();
+  EXPECT_GT(overlapping_task_count, borrowed_task_count / 2);
+}
+
 TEST_F(LoanTest, KeepsTasksThatAreNotWorthTheirBytes) {
   application.size_bytes = 1 << 20;
   application.task_time = 50us;
