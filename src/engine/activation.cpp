@@ -9,6 +9,12 @@ void ActivationState::begin_step(Step step, const Hash128& record_hash) {
   input_hash = record_hash;
 }
 
+bool Activation::has_split_stage() const {
+  return std::ranges::count_if(execution.get_graph().get_tasks(), [](const StageGraph::Task& task) {
+           return task.kind == TaskKind::kCompute && task.predecessor_count == 0;
+         }) >= 3;
+}
+
 void Activation::update_neighbors() {
   const std::span<const StageGraph::Port> sends = execution.get_graph().get_sends();
   const auto [patch, step] = execution.get_id();

@@ -90,6 +90,12 @@ struct Activation : ActivationState {
   };
 
   [[nodiscard]] bool is_running() const { return phase == Phase::kVisited || running_task_count > 0; }
+  /// The limit for a compute task of this stage that has taken `cpu_time`.
+  [[nodiscard]] Duration get_max_short_time(Duration cpu_time) const {
+    return cpu_time > max_split_task_time && has_split_stage() ? max_split_task_time : max_short_task_time;
+  }
+  /// True if the stage has several compute tasks that other workers could run at once.
+  [[nodiscard]] bool has_split_stage() const;
   /// The compute task's share of the bytes that lending its whole stage would transfer.
   [[nodiscard]] double get_task_bytes(TaskIndex task) const {
     return cost.history[cost.stage_tasks[tasks[task].compute_index].history_index].transfer_bytes;
@@ -139,6 +145,7 @@ struct Activation : ActivationState {
 
   Duration visit_time{};                      ///< Expected of its next visit that can compute.
   Duration max_short_task_time{};             ///< See Measurements::is_light.
+  Duration max_split_task_time{};             ///< The same in a split stage.
   Step first_step;                            ///< It has had the same token on this node since then.
   Step last_step = kMaxStep;                  ///< The patch's next step after this one was admitted separately.
   SmallVector<ReductionKey, 2> awaited_keys;  ///< The results that its stage lacked after the last visit.

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLightTaskTimePerByte = std::chrono::nanoseconds(4);
 /// A task delays the results of its batch, and the other visits in it.
 constexpr Duration kMaxLightTaskTime = std::chrono::milliseconds(5);
+/// Times the base time: above this, the tasks of a split stage gain more from other workers than from a warm cache.
+constexpr int kSplitTaskTimeFactor = 5;
 /// The ranges of the workers are computed again once one in this many patches has come or gone.
 constexpr std::size_t kPatchesPerUnassignedPatch = 8;
 /// Bounds the bookkeeping before one job, for which a safe point may wait.
@@ -85,7 +87,10 @@ void EngineCore::start_step(WorkerState& worker, Activation& activation) {
   const bool is_audited = std::exchange(activation.needs_ready_queue, false) || !allows_inline_tasks_;
   if (!has_enough_patches || is_audited) activation.runs_inline = activation.is_unclassified = false;
   // The margin keeps noise from changing the kind of a patch.
-  activation.max_short_task_time = (activation.runs_inline ? 2 : 1) * get_light_task_time(activation);
+  const int margin = activation.runs_inline ? 2 : 1;
+  activation.max_short_task_time = margin * get_light_task_time(activation);
+  activation.max_split_task_time =
+      std::min(activation.max_short_task_time, margin * kSplitTaskTimeFactor * base_light_task_time_);
   if (activation.runs_inline) worker.newest_light_step = std::max(worker.newest_light_step, activation.id.step);
   update_worker_index(activation);
   activation.phase = Activation::Phase::kQueued;

@@ -170,7 +170,7 @@ void EngineCore::complete_task(WorkerState& worker, const ReadyWork& work, TaskO
     }
   }
   worker.counters.reexecuted_task_count += activation.id.step <= activation.last_repeated_step ? 1 : 0;
-  activation.finished_measurements.add_task_time(cpu_time, activation.max_short_task_time);
+  activation.finished_measurements.add_task_time(cpu_time, activation.get_max_short_time(cpu_time));
   activation.finished_measurements.add_messages(outputs.messages);
   activation.finished_tasks.push_back(work.task);
   for (Contribution& contribution : outputs.contributions) add_contribution(worker, activation, contribution);

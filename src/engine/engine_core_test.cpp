@@ -23,6 +23,7 @@ class NeighborSumApplication final : public Application {
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override { return {index}; }
   void initialize_patch(PatchEditor& patch) const override {
     view_as<double>(patch.resize_block(0, sizeof(double), Lifetime::kPersistent))[0] = 1;
+    patch.resize_block(1, payload_bytes, Lifetime::kPersistent);
   }
   void build_stage(const StageInfo& stage, StageBuilder& builder) const override {
     builder.add_task(0, 0, TaskKind::kCommunication).reads(0);
@@ -32,6 +33,7 @@ class NeighborSumApplication final : public Application {
     if (repeats_receive) builder.receives(get_neighbors(stage.patch)[0], 0);
     if (has_reduction) builder.awaits({stage.step, 0});
     if (has_empty_successor) builder.add_task(1, 1).writes(0);
+    for (int count = 0; count < independent_task_count; ++count) builder.add_task(1, 1);
   }
   void run_task(TaskContext& task) const override {
     const ActivationId id{task.get_stage().patch, task.get_stage().step};
@@ -54,6 +56,8 @@ class NeighborSumApplication final : public Application {
   }
 
   std::uint32_t stage_count = 1;
+  std::uint64_t payload_bytes = 0;
+  int independent_task_count = 0;
   bool repeats_receive = false;
   bool has_reduction = false;
   bool has_empty_successor = false;
@@ -211,6 +215,17 @@ TEST_F(EngineCoreTest, EveryLongTaskPassesThroughTheReadyQueue) {
   run_until_idle();
   expect_final_values();
   EXPECT_EQ(queued_task_count, kPatchCount * kLastStep.value);
+}
+
+TEST_F(EngineCoreTest, IndependentTasksOfALargePatchPassThroughTheReadyQueue) {
+  application.payload_bytes = 2 << 20;
+  application.independent_task_count = 3;
+  add_patch(0, Step{1});
+  // For this patch, a single task of up to 6 ms would be short.
+  task_time = 5500us;
+  run_until_idle();
+  expect_final_values();
+  EXPECT_EQ(queued_task_count, 4 * kPatchCount * kLastStep.value);
 }
 
 TEST_F(EngineCoreTest, ChainThatExceedsAWorkersShareOfTheStageStartsFirst) {

@@ -230,7 +230,7 @@ void VisitBatch::count_compute_task(Visit& visit, Duration cpu_time) {
   const std::uint32_t kernel = activation.execution.get_graph().get_tasks()[selected_task_].kernel;
   cpu_time_ += cpu_time;
   visit.cpu_time += cpu_time;
-  activation.measurements.add_task_time(cpu_time, activation.max_short_task_time);
+  activation.measurements.add_task_time(cpu_time, activation.get_max_short_time(cpu_time));
   results_.kernel_times.add_tasks({kernel, 1, cpu_time});
   results_.reexecuted_task_count += stage.step <= activation.last_repeated_step ? 1 : 0;
   results_.newest_stage = std::max(results_.newest_stage, {stage.step, stage.stage_index});
