@@ -102,6 +102,7 @@ class RuleBreakingApplication final : public Application {
         .awaits({stage.step, round});
     if (mistake_ == "hash_collision") builder.writes(kTable, {0, stage.step <= kFaultyStep ? table_bytes_ : 0});
     if (has_mistake("write_past_range")) builder.writes(kTable, {0, 8});
+    if (has_mistake("reserved_round")) builder.contributes(kEndRunRound, ReductionOperator::kMax, Lifetime::kPersistent);
     if (has_mistake("large_block_id")) builder.reads(kMaxBlockCount);
     if (has_mistake("repeated_receive")) builder.receives(get_previous(stage.patch), 0);
     if (has_mistake("unsent_message")) builder.receives({0}, kExtraTag);
@@ -196,6 +197,8 @@ class RuleBreakingApplication final : public Application {
     const StageInfo& stage = outcome.get_stage();
     const auto has_mistake = [&](std::string_view mistake) { return is_faulty(stage, mistake); };
     if (has_mistake("foreign_exception")) throw 1;
+    if (has_mistake("single_keep_step")) outcome.keep_step();
+    if (has_mistake("single_end_run")) outcome.end_run();
     if (has_mistake("existing_id")) outcome.spawn({0});
     if (has_mistake("own_id")) outcome.spawn(stage.patch);
     if (has_mistake("write_in_finish_stage")) overwrite_input(outcome.get_patch().read_block(kTable));

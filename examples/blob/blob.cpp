@@ -80,7 +80,7 @@ struct Model {
   }
 
   [[nodiscard]] double get_dt(const GlobalState& globals) const {
-    return std::clamp(settings.end_time - globals.get_scalar(time), 0.0, globals.get_reduction(stable_dt));
+    return settings.schedule.limit_dt(globals.get_scalar(time), globals.get_reduction(stable_dt));
   }
 
   void advance_stage(const RungeKuttaStage& stage, Region& region) const {
@@ -201,7 +201,7 @@ Simulation<2> create_simulation(const Settings& settings) {
   add_stage(simulation, model, "correct_state",
             {.input = prediction, .output = model.state, .weight = 0.5, .time_fraction = 1});
   const auto advance_time = [model](Control& control) {
-    control.set_scalar(model.time, control.get_scalar(model.time) + model.get_dt(control));
+    model.settings.schedule.advance_time(control, model.time, model.get_dt(control));
   };
   simulation.add_control(advance_time).awaits(model.stable_dt);
   return simulation;

@@ -35,7 +35,7 @@ struct Settings {
   double sheath_conductivity = 0;
   double cfl_number = 0.6;
   double max_dt = 0.1;
-  double end_time = std::numeric_limits<double>::max();  ///< Later steps do not advance the time.
+  nudge::mesh::TimeSchedule schedule;
   double solver_tolerance = 1e-5;
   int guess_history = 2;
   PlasmaFunction initial_state;

@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
         .sheath_conductivity = input.get_number("plasma.sheath_conductivity", defaults.sheath_conductivity, 0),
         .cfl_number = input.get_number("time.cfl_number", defaults.cfl_number, 0.01, 0.8),
         .max_dt = input.get_number("time.max_dt", defaults.max_dt, 1e-12),
+        .schedule = {.stop_time = input.get_number("time.stop_time", defaults.schedule.stop_time, 0),
+                     .output_interval = input.get_number("time.output_interval", 0, 0)},
         .solver_tolerance = input.get_number("solver.tolerance", defaults.solver_tolerance, 1e-12, 0.1),
         .guess_history = input.get_integer("solver.guess_history", defaults.guess_history, 0, 8),
     };

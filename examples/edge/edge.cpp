@@ -119,6 +119,7 @@ struct Model {
     particles = simulation.add_reduction("particles", nudge::Sum{});
     particles_added = simulation.add_reduction("particles_added", nudge::Sum{});
     dt = simulation.add_reduction("dt", nudge::Min{});
+    time = simulation.add_scalar("time");
   }
 
   void write_metric(Region& region) const {
@@ -186,7 +187,8 @@ struct Model {
               std::abs(get_drift(phi, g, geometry, Face(cell, 2))) / size[2]) /
              g(cell, kLength);
     });
-    region.contribute(dt, std::min(settings.max_dt, settings.cfl_number / (max_rate + damping_rate)));
+    const double stable_dt = std::min(settings.max_dt, settings.cfl_number / (max_rate + damping_rate));
+    region.contribute(dt, settings.schedule.limit_dt(region.get_scalar(time), stable_dt));
   }
 
   /// True for the faces along y that have a twist-shift.
@@ -346,6 +348,7 @@ struct Model {
   Field state, potential, metric, temperature, heat, conductance;
   std::array<Field, 3> stage_inputs;
   Reduction particles, particles_added, dt;
+  Scalar time;
 };
 
 /// Unlike with std::bind_front, the compiler sees which member function the kernel calls, and can copy it for AVX2.
@@ -415,9 +418,8 @@ SimulationBase create_simulation(const Settings& settings) {
       {.solution = heat, .source = heat, .a = {metric, kLength}, .b = {model->conductance}, .axes = {kParallelAxis}});
   KernelBuilder finish = simulation.add_kernel("finish_step", bind_kernel<&Model::finish_step>(model));
   finish.reads_local(state).reads_local(heat).reads_local(metric).writes(state).contributes(model->particles);
-  const Scalar time = simulation.add_scalar("time");
-  const auto advance_time = [time, dt = model->dt](Control& control) {
-    control.set_scalar(time, control.get_scalar(time) + control.get_reduction(dt));
+  const auto advance_time = [model](Control& control) {
+    model->settings.schedule.advance_time(control, model->time, control.get_reduction(model->dt));
   };
   simulation.add_control(advance_time).awaits(model->dt);
   return simulation;

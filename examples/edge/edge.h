@@ -47,6 +47,7 @@ struct Settings {
   double background_gradient = 0;  ///< Of the density, in addition to that of the state.
   double cfl_number = 1.4;
   double max_dt = 0.2;
+  nudge::mesh::TimeSchedule schedule;
   PlasmaFunction initial_state;
   PlasmaFunction source;
   bool is_source_axisymmetric = false;  ///< It does not depend on z, and is then evaluated in one plane of a patch.

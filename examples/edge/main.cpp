@@ -54,6 +54,8 @@ int main(int argc, char** argv) {
         .background_gradient = input.get_number("plasma.background_gradient", defaults.background_gradient),
         .cfl_number = input.get_number("time.cfl_number", defaults.cfl_number, 0.01, 1.7),
         .max_dt = input.get_number("time.max_dt", defaults.max_dt, 1e-12),
+        .schedule = {.stop_time = input.get_number("time.stop_time", defaults.schedule.stop_time, 0),
+                     .output_interval = input.get_number("time.output_interval", 0, 0)},
     };
     const double perturbation = input.get_number("plasma.perturbation", 0.1, 0, 0.2);
     set_profiles(settings, perturbation, input.get_number("plasma.source_rate", 0.004, 0));

@@ -8,7 +8,8 @@ int main(int argc, char** argv) {
         .patch_cells = input.get_integer("mesh.patch_cells", defaults.patch_cells, 8, 256),
         .max_level = input.get_integer("mesh.max_level", defaults.max_level, 0, 8),
         .cfl_number = input.get_number("time.cfl_number", defaults.cfl_number, 0.01, 0.8),
-        .end_time = input.get_number("time.end", defaults.end_time, 0),
+        .schedule = {.stop_time = input.get_number("time.end", defaults.schedule.stop_time, 0),
+                     .output_interval = input.get_number("time.output_interval", 0, 0)},
         .refinement_threshold = input.get_number("mesh.refinement_threshold", defaults.refinement_threshold, 0),
     });
   });

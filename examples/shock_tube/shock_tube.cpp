@@ -33,7 +33,7 @@ struct Model {
   }
 
   [[nodiscard]] double get_dt(const GlobalState& globals) const {
-    return std::clamp(settings.end_time - globals.get_scalar(time), 0.0, globals.get_reduction(stable_dt));
+    return settings.schedule.limit_dt(globals.get_scalar(time), globals.get_reduction(stable_dt));
   }
 
   [[nodiscard]] Refinement tag_patch(const Region& region) const {
@@ -100,7 +100,7 @@ Simulation<2> create_simulation(const Settings& settings) {
         .awaits(model.stable_dt);
   });
   const auto advance_time = [model](Control& control) {
-    control.set_scalar(model.time, control.get_scalar(model.time) + model.get_dt(control));
+    model.settings.schedule.advance_time(control, model.time, model.get_dt(control));
   };
   simulation.add_control(advance_time).awaits(model.stable_dt);
   return simulation;

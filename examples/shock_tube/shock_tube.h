@@ -11,7 +11,7 @@ struct Settings {
   int patch_cells = 16;
   int max_level = 2;
   double cfl_number = 0.6;
-  double end_time = 0.2;               ///< Later steps do not advance the time.
+  nudge::mesh::TimeSchedule schedule{.stop_time = 0.2};
   double refinement_threshold = 0.01;  ///< On the relative jump of density or energy between two cells.
 };
 

@@ -56,6 +56,11 @@ struct ReductionKey {
 /// A task of step t may await the persistent reductions of steps t - kMaxReductionLag to t.
 inline constexpr std::uint64_t kMaxReductionLag = 4;
 
+/// Reserved. A step in which the patches call StageOutcome::keep_step, or end_run, has the persistent result 1 in the
+/// respective round.
+inline constexpr std::uint64_t kKeepStepRound = 0xffff'ffff'ffff'f000;
+inline constexpr std::uint64_t kEndRunRound = kKeepStepRound + 1;
+
 enum class TaskKind : std::uint8_t {
   kCompute,        ///< Application work: measured, balanced between nodes and counted in task_cpu_s.
   kCommunication,  ///< Microseconds of packing or bookkeeping: runs before any compute task and counts as overhead.
@@ -163,6 +168,12 @@ class StageOutcome {
   /// Creates an empty patch that exists from the next step. Needs end_step or retire. No other patch of the next step
   /// may have this id.
   virtual PatchEditor& spawn(PatchId id) = 0;
+
+  // If one patch calls one of these in a step, every patch must call it, in any stage of that step.
+  /// Commits, keeps and archives this step, whatever --commit-interval and the retention options are.
+  virtual void keep_step() = 0;
+  /// As keep_step, and the run finishes after this step.
+  virtual void end_run() = 0;
 
  protected:
   ~StageOutcome() = default;

@@ -21,6 +21,7 @@
 #include "nudge/mesh_kernel.h"
 #include "nudge/mesh_options.h"
 #include "nudge/mesh_particles.h"
+#include "nudge/mesh_schedule.h"
 #include "nudge/mesh_solvers.h"
 #include "nudge/mesh_types.h"
 #include "nudge/parameters.h"

@@ -40,6 +40,11 @@ class GlobalState {
 class Control : public GlobalState {
  public:
   virtual void set_scalar(Scalar scalar, double value) = 0;
+  /// Commits, keeps and archives the result of this step, whatever --commit-interval and the retention options are.
+  /// Like end_run, it is void in an attempt that add_retry rejects.
+  virtual void keep_step() = 0;
+  /// As keep_step, and the run finishes once the rest of this step has been computed.
+  virtual void end_run() = 0;
 
  protected:
   ~Control() = default;

@@ -214,6 +214,14 @@ module nudge
       import
       type(c_ptr), value :: outcome
     end subroutine
+    subroutine nudge_keep_step(outcome) bind(c)
+      import
+      type(c_ptr), value :: outcome
+    end subroutine
+    subroutine nudge_end_run(outcome) bind(c)
+      import
+      type(c_ptr), value :: outcome
+    end subroutine
     subroutine nudge_retire_patch(outcome) bind(c)
       import
       type(c_ptr), value :: outcome

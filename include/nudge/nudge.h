@@ -112,6 +112,8 @@ nudge_patch* nudge_get_patch(nudge_outcome* outcome);
 /* StageOutcome::get_reduction. The data is an array of double. */
 nudge_input nudge_get_awaited_reduction(const nudge_outcome* outcome, uint64_t step, uint64_t round);
 void nudge_end_step(nudge_outcome* outcome);
+void nudge_keep_step(nudge_outcome* outcome);
+void nudge_end_run(nudge_outcome* outcome);
 void nudge_retire_patch(nudge_outcome* outcome);
 nudge_patch* nudge_spawn_patch(nudge_outcome* outcome, uint64_t patch_id);
 

@@ -9,6 +9,7 @@
 
 #include "archive/archive_outcome.h"
 #include "archive/prune_files.h"
+#include "consensus/marked_steps.h"
 
 namespace nudge {
 namespace {
@@ -17,7 +18,8 @@ constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
 constexpr std::array kArchivedVariablePrefixes{
     kSettingVariablePrefix,   kPruneVariablePrefix,       kRetentionVariable,         kOriginVariable,
-    kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable, kCampaignVariable};
+    kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable, kCampaignVariable,
+    kEndRunVariable};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 

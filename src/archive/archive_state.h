@@ -1,8 +1,8 @@
 // What the replicated log records about the archive. It informs clients and the next root, and authorizes no deletion.
 #pragma once
 
+#include "base/step_set.h"
 #include "storage/retention.h"
-#include "storage/step_set.h"
 
 namespace nudge {
 

@@ -62,6 +62,8 @@ void PartialReduction::add_extrema(std::span<const double> values) {
 std::string describe_reduction(ReductionKey key) {
   if (key.round == std::numeric_limits<std::uint64_t>::max())
     return fmt::format("the reduction of the scalars of step {}", key.step);
+  if (key.round == kKeepStepRound) return fmt::format("the keep_step of step {}", key.step);
+  if (key.round == kEndRunRound) return fmt::format("the end_run of step {}", key.step);
   return fmt::format("reduction round {} of step {}", key.round, key.step);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/step_mark.h"
+
 namespace nudge {
 namespace {
 
@@ -105,6 +107,11 @@ StepSummary StepSummary::create_report_without_references() {
 
 bool StepSummary::is_complete() const { return token_sum_ == kTotalToken; }
 
+bool StepSummary::is_marked() const {
+  const auto first = std::ranges::lower_bound(rounds_, kKeepStepRound, {}, &ContributionSpec::round);
+  return first != rounds_.end() && is_mark_round(first->round);
+}
+
 std::optional<std::string> StepSummary::find_violation() const {
   if (!is_complete()) return std::nullopt;
   if (open_merges_.empty()) return round_violation_;
@@ -141,6 +148,13 @@ void merge_summaries(StepSummaries& total, const StepSummaries& other) {
   for (const auto& [step, summary] : other) total[step].merge_summary(summary);
 }
 
+StepSummaries take_summaries_through(StepSummaries& summaries, Step last_step) {
+  StepSummaries taken;
+  while (!summaries.empty() && summaries.begin()->first <= last_step)
+    taken.insert(summaries.extract(summaries.begin()));
+  return taken;
+}
+
 std::optional<std::string> find_reference_violation(std::vector<PatchReference> references,
                                                     std::vector<PatchReference> matches) {
   std::ranges::sort(references);
@@ -164,6 +178,10 @@ std::string describe_duplicate_id(ActivationId id) {
 }
 
 std::string describe_missing_contribution(PatchId patch, ReductionKey key) {
+  if (is_mark_round(key.round)) {
+    return fmt::format("the patches disagree on {}: patch {} has not made the same call as another one",
+                       describe_reduction(key), patch);
+  }
   return fmt::format("patch {} has not contributed to {}, which needs one contribution from every patch", patch,
                      describe_reduction(key));
 }

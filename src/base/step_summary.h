@@ -70,6 +70,8 @@ class StepSummary {
   [[nodiscard]] StepSummary create_report_without_references();
   /// True if the summary includes every activation of the step.
   [[nodiscard]] bool is_complete() const;
+  /// True if the patches have called keep_step or end_run.
+  [[nodiscard]] bool is_marked() const;
   /// Nothing unless is_complete.
   [[nodiscard]] std::optional<std::string> find_violation() const;
 
@@ -100,6 +102,8 @@ class StepSummary {
 /// The summaries of the steps that commit together.
 using StepSummaries = std::map<Step, StepSummary>;
 void merge_summaries(StepSummaries& total, const StepSummaries& other);
+/// Removes those of the steps up to `last_step`, and returns them.
+[[nodiscard]] StepSummaries take_summaries_through(StepSummaries& summaries, Step last_step);
 
 /// `matches` are the results of append_matches for `references`, over all activations.
 [[nodiscard]] std::optional<std::string> find_reference_violation(std::vector<PatchReference> references,

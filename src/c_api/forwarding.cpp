@@ -83,6 +83,8 @@ nudge_input nudge_get_awaited_reduction(const nudge_outcome* outcome, uint64_t s
   return to_input(std::as_bytes(from_handle(outcome).get_reduction({{step}, round})));
 }
 void nudge_end_step(nudge_outcome* outcome) { from_handle(outcome).end_step(); }
+void nudge_keep_step(nudge_outcome* outcome) { from_handle(outcome).keep_step(); }
+void nudge_end_run(nudge_outcome* outcome) { from_handle(outcome).end_run(); }
 void nudge_retire_patch(nudge_outcome* outcome) { from_handle(outcome).retire(); }
 nudge_patch* nudge_spawn_patch(nudge_outcome* outcome, uint64_t patch_id) {
   return to_handle(from_handle(outcome).spawn({patch_id}));

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "base/history_gap.h"
+#include "base/step_mark.h"
 #include "cli/commands.h"
 #include "invocation/output.h"
 #include "platform/process_tuning.h"
@@ -25,6 +26,7 @@ struct ReferenceCommandOptions {
   bool check_determinism = false;
   std::vector<std::uint64_t> export_steps;
   std::uint64_t export_period = 0;
+  bool exports_kept_steps = false;
   ExportTarget export_target;
   std::filesystem::path series_path;
 
@@ -55,12 +57,15 @@ void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
   command.add_option("--export-every", options.export_period, "Write every Mth step")
       ->check(require_integer(1))
       ->needs(output);
+  command.add_flag("--export-kept", options.exports_kept_steps, "Write the steps of keep_step and end_run")
+      ->needs(output);
   command.add_option("--series", options.series_path, "Write the CSV file of `series`");
   command.parse_complete_callback([&options] {
     const std::string path = options.export_target.path;
-    const bool has_several_steps = options.export_period > 0 || options.export_steps.size() > 1;
+    const bool has_several_steps =
+        options.export_period > 0 || options.exports_kept_steps || options.export_steps.size() > 1;
     if (!path.empty() && !has_several_steps && options.export_steps.empty()) {
-      throw CLI::RequiresError("--output", "--export-step or --export-every");
+      throw CLI::RequiresError("--output", "--export-step or --export-every, or --export-kept");
     }
     if (has_several_steps && path.find(kStepPlaceholder) == std::string::npos) {
       throw CLI::ValidationError("--output", path + " is one name for several steps; put {step} in it");
@@ -92,6 +97,7 @@ void check_outputs(const ReferenceCommandOptions& options, const Workload& workl
     }
     check_export_target(options.get_target({first_step}));
   }
+  if (options.exports_kept_steps) check_export_target(options.get_target(workload.final_step));
   if (std::error_code error; std::filesystem::equivalent(options.series_path, options.workload.path, error)) {
     throw_error("--series would overwrite the input file {}", options.workload.path.string());
   }
@@ -138,12 +144,14 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
   };
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
+  Step last_step;
   const auto on_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
     const Duration elapsed = std::chrono::steady_clock::now() - start_time;
     if (totals.step_count > 0) totals.add_commit_gap(elapsed - totals.wall_time);
     totals.wall_time = elapsed;
     totals.add_commit(commit.step.value - commit.previous_step.value, commit.size_bytes, {});
-    if (options.is_exported(commit.step)) {
+    last_step = commit.step;
+    if (options.is_exported(commit.step) || (options.exports_kept_steps && find_step_mark(commit) != StepMark::kNone)) {
       export_step(options.get_target(commit.step), commit.step, get_identity,
                   std::bind_front(pass_selected_records, std::cref(records)));
     }
@@ -156,6 +164,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
                                   .thread_count = options.thread_count,
                                   .check_determinism = options.check_determinism,
                                   .needs_records = [&](Step step) { return options.is_exported(step); },
+                                  .needs_kept_records = options.exports_kept_steps,
                                   .on_step = on_step},
                                  source ? source->load_reference_start(report_commit) : ReferenceStart{});
   } catch (const Error&) {
@@ -164,6 +173,9 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
   }
   write_series();
   if (!options.workload.report_path.empty()) write_report(options, totals);
+  for (const std::uint64_t step : options.export_steps) {
+    if (Step{step} > last_step) throw_error("--export-step {} is after the end_run of step {}", step, last_step);
+  }
   return ExitCode::kFinished;
 }
 

@@ -28,7 +28,7 @@ SimulationOutputs::SimulationOutputs(SimulationOutputOptions options, SimulatedC
     : options_(std::move(options)), cluster_(cluster) {
   check_output_path(options_.dashboard_path);
   check_output_path(options_.trace_path);
-  const Step final_step = cluster.get_options().node.control.settings.final_step;
+  const Step final_step = cluster.get_final_step();
   if (options_.trace_first_step > final_step.value) {
     throw_error("--trace-from is {}, but the run ends at step {}", options_.trace_first_step, final_step);
   }

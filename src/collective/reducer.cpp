@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/step_mark.h"
+
 namespace nudge {
 namespace {
 
@@ -331,6 +333,7 @@ void Reducer::store_result(const ResolvedReduction& result) {
   reports_.close_round(result.key);
   if (result.lifetime == Lifetime::kStep) return step_results_.add_value(result.key, result, result.values.size());
   results_[result.key] = result;
+  if (is_mark_round(result.key.round) && result.key.step > committed_step_) callbacks_.on_marked_step(result.key.step);
 }
 
 }  // namespace nudge

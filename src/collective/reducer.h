@@ -33,6 +33,8 @@ class Reducer {
     std::function<bool(ReductionKey)> is_locally_complete;
     /// find_result has more results. Never called from inside add_contribution.
     std::function<void()> on_results;
+    /// Before on_results, for a result of kKeepStepRound or kEndRunRound.
+    std::function<void(Step)> on_marked_step;
     /// find_result has a result again for which load_result was called.
     std::function<void()> on_load;
     std::function<void(Step step, const std::string& reason)> on_error;

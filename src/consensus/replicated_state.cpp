@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/marked_steps.h"
+
 namespace nudge {
 namespace {
 
@@ -128,9 +130,11 @@ void apply_command(ReplicatedState& state, const CommitSteps& command) {
   for (const CommitRecord& commit : command.commits) {
     if (commit.previous_step != state.committed_step || commit.step <= state.committed_step) continue;
     complete_commit(state.pending_reductions, recent.emplace_back(commit));
+    record_step_mark(recent.back(), state.variables);
     state.committed_step = commit.step;
     state.commit_epoch = state.epoch;
   }
+  state.settings.final_step = limit_final_step(state.settings.final_step, state.variables);
   auto required = recent.end() - std::min<std::ptrdiff_t>(recent.size(), kMaxReductionLag + 1);
   for (auto commit = required; commit != recent.end() && commit->step + kMaxReductionLag < state.committed_step;
        ++commit) {
@@ -188,8 +192,10 @@ bool ReplicatedState::apply_entry(const LogEntry& entry) {
   position = next_position;
   if (entry.configuration) configuration = *entry.configuration;
   if (!command || is_redundant(*command)) return true;
+  const Step former_step = committed_step;
   std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, *command);
-  return !is_step_progress(*command) || outcome != Outcome::kNone;
+  return !is_step_progress(*command) || outcome != Outcome::kNone ||
+         parse_marked_steps(variables).get_last_step() > former_step;
 }
 
 void ReplicatedState::attach_members(const Buffer& encoding) {

@@ -62,7 +62,7 @@ struct ReplicatedState {
   /// Empty until the generation's first epoch. Null in a state from a disk: incarnations do not outlive a restart.
   MemberTablePointer members;
 
-  /// Applies the entry after `position`. Returns false if it only logged commits, reductions or a checkpoint.
+  /// Applies the entry after `position`. Returns false if it only logged unmarked commits, reductions or a checkpoint.
   /// Throws Error on a malformed command.
   bool apply_entry(const LogEntry& entry);
   /// Sets `members` from a MemberTable's encoding. Throws Error.

@@ -27,6 +27,7 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                {.is_locally_complete =
                     [this](ReductionKey key) { return get_table().get_counts().have_all_contributed(key); },
                 .on_results = [this] { deliver_results(); },
+                .on_marked_step = [this](Step step) { window_.add_marked_step(step); },
                 .on_load = [this] { deliver_loaded_results(); },
                 .on_error = [this](Step step, const std::string& reason) { fail_step(step, reason); }}),
       router_(context.platform, context.messenger, context.application, spill_files_, context.resident_traffic_bytes,
@@ -121,10 +122,10 @@ void Engine::report_step_failure_if_due() {
 }
 
 EngineQueries::VisitLimit Engine::find_visit_limit(Step step, Step max_step) {
-  const Step stored_step = window_.get_commit_step(step);
+  const Step stored_step = window_.get_scheduled_commit_step(step);
   Step last_step = std::min(max_step, stored_step);
   if (last_step > step) last_step = std::max(step, std::min(last_step, router_.get_last_step_of_owners(step)));
-  return {last_step, last_step == stored_step ? &record_context_ : nullptr};
+  return {last_step, &record_context_, last_step == stored_step};
 }
 
 bool Engine::may_start_jobs() {

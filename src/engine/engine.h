@@ -113,7 +113,9 @@ class Engine final : private EngineQueries {
   /// Searches one slice of the ports of the first of `backlog_readers_`.
   void continue_backlog_search();
   void finish_step(const SafePoint& safe_point, Activation& activation, FinishedStep& finished);
-  void add_step_output(const Activation& activation, const StepEnd& end);
+  [[nodiscard]] bool is_run_end(Step step, const StepEnd& end) const {
+    return step >= window_.get_final_step() || end.mark == StepMark::kEnd;
+  }
   void start_successors(const SafePoint& safe_point, Activation& activation, FinishedStep& finished);
   void start_children(const Activation& activation, FinishedStep& finished);
   /// Starts one slice of the children of the first of `pending_spawns_`. The last slice finishes the parent's step.

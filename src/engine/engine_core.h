@@ -16,7 +16,8 @@ class EngineQueries {
  public:
   struct VisitLimit {
     Step last_step;
-    RecordContext* record_context = nullptr;  ///< Null unless `last_step` is stored.
+    RecordContext* record_context = nullptr;
+    bool is_last_step_stored = false;
   };
 
   // Under the node lock.

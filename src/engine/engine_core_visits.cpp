@@ -117,6 +117,7 @@ void EngineCore::assign_visit(VisitBatch& batch, Activation& activation) {
   raise_value(reserved_step_, limit.last_step);
   visit.last_step = limit.last_step;
   visit.record_context = limit.record_context;
+  visit.is_last_step_stored = limit.is_last_step_stored;
 }
 
 void EngineCore::finish_visits(WorkerState& worker, VisitBatch& batch) {
@@ -194,14 +195,14 @@ void EngineCore::finish_step(WorkerState& worker, Visit& visit) {
   if (!activation.runs_inline) worker.cost_model.finish_step(activation.cost);
   update_load(worker, activation, activation.measurements.work.task_cpu_time);
   const auto [patch, step] = activation.id;
-  if (!finished.end.continues || !finished.end.spawned.empty() ||
+  if (!finished.end.continues || !finished.end.spawned.empty() || finished.end.mark == StepMark::kEnd ||
       step >= std::min(activation.last_step, limits_.final_step) || is_remote(worker, {patch, step + 1})) {
     ledger.finished_steps.emplace_back(&activation, std::move(finished));
     return;
   }
   Hash128 record_hash;
   if (!finished.records.empty()) {
-    ledger.step_work[step].output.add_successors(activation, finished.end);
+    ledger.step_work[step].output.add_activation(activation);
     finished.set_chunk_generation(activation, visit.record_context->get_chunk_generation());
     activation.load.add_record(finished.records.back());
     activation.uncommitted_reductions.clear();

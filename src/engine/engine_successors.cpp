@@ -28,17 +28,11 @@ void Engine::apply_finished_steps(WorkerLedger& ledger) {
   }
 }
 
-void Engine::add_step_output(const Activation& activation, const StepEnd& end) {
-  StepOutput output;
-  output.add_successors(activation, end);
-  window_.add_step_output(activation.id.step, output);
-}
-
 void Engine::finish_step(const SafePoint& safe_point, Activation& activation, FinishedStep& finished) {
-  add_step_output(activation, finished.end);
+  window_.add_reduction_keys(activation.id.step, activation.uncommitted_reductions);
   finished.set_chunk_generation(activation, context_.storage.get_chunk_generation());
   if (finished.end.continues && !finished.records.empty()) activation.load.add_record(finished.records.back());
-  if (activation.id.step < window_.get_final_step()) {
+  if (!is_run_end(activation.id.step, finished.end)) {
     start_successors(safe_point, activation, finished);
   } else {
     remove_activation(safe_point, activation);
@@ -55,8 +49,7 @@ void Engine::continue_spawn() {
   } else {
     finished.set_chunk_generation(*activation, context_.storage.get_chunk_generation());
     FinishedStep slice = finished.take_children(kMaxChildrenPerSlice);
-    add_step_output(*activation, slice.end);
-    if (activation->id.step < window_.get_final_step()) {
+    if (!is_run_end(activation->id.step, finished.end)) {
       sample_successors(*activation, slice.end, {});
       start_children(*activation, slice);
     }

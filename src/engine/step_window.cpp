@@ -13,11 +13,12 @@ constexpr std::uint64_t kExtraWindowSteps = 6;
 
 void StepWindow::on_view() {
   settings_ = context_.control.get_settings();
-  stored_steps_ = context_.storage.get_stored_steps();
+  scheduled_steps_ = stored_steps_ = context_.storage.get_stored_steps();
 }
 
 void StepWindow::on_commit(Step step) {
   committed_step_ = step;
+  stored_steps_.drop_marks_through(step);
   pending_commits_.erase(pending_commits_.begin(), pending_commits_.upper_bound(step));
 }
 
@@ -53,11 +54,12 @@ StepSummaries StepWindow::copy_unstored_summaries(Step end_step) const {
 
 void StepWindow::add_step_work(Step step, const StepWork& work) {
   if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
+  if (work.summary.is_marked()) add_marked_step(step);
   PendingCommit& commit = pending_commits_[get_commit_step(step)];
-  commit.unreported_work += {work.applied, work.token_sum};
+  commit.unreported_work.applied += work.applied;
   commit.unreported_work.summaries[step].merge_summary(work.summary);
   commit.is_reported = false;
-  if (work.output.reduction_keys) add_step_output(step, work.output);
+  if (work.output.reduction_keys) add_reduction_keys(step, *work.output.reduction_keys);
 }
 
 void StepWindow::add_remote_bytes(Step step, std::uint64_t size_bytes) {
@@ -65,13 +67,26 @@ void StepWindow::add_remote_bytes(Step step, std::uint64_t size_bytes) {
   pending_commits_[get_commit_step(step)].unreported_work.applied.remote_halo_bytes += size_bytes;
 }
 
-void StepWindow::add_step_output(Step step, const StepOutput& output) {
+void StepWindow::add_reduction_keys(Step step, const std::vector<ReductionKey>& keys) {
   if (step <= committed_step_ || !is_stored(step)) return;
   PendingCommit& commit = pending_commits_[step];
-  if (!commit.reduction_keys) commit.reduction_keys = output.reduction_keys;
-  // The input tokens of each step of the commit sum to the same as the output tokens of its last step.
-  const std::uint64_t step_count = step.value - get_previous_commit_step(step).value;
-  for (std::uint64_t count = 0; count < step_count; ++count) commit.unreported_work.token_balance -= output.token_sum;
+  if (!commit.reduction_keys) commit.reduction_keys = keys;
+}
+
+void StepWindow::add_marked_step(Step step) {
+  if (step <= committed_step_ || stored_steps_.is_marked(step)) return;
+  const auto divided = pending_commits_.find(get_commit_step(step));
+  stored_steps_.add_marked_step(step);
+  context_.storage.add_marked_step(step);
+  if (divided == pending_commits_.end() || divided->first == step) return;
+  PendingCommit& later = divided->second;
+  PendingCommit& commit = pending_commits_[step];
+  commit.reported_summaries = take_summaries_through(later.reported_summaries, step);
+  commit.unreported_work.summaries = take_summaries_through(later.unreported_work.summaries, step);
+  if (commit.unreported_work.summaries.empty()) return;
+  // The measurements are not kept by step, and only their total matters.
+  commit.unreported_work.applied = std::exchange(later.unreported_work.applied, {});
+  commit.is_reported = false;
 }
 
 void StepWindow::report_steps_before(Step oldest_live_step) {

@@ -25,6 +25,8 @@ class StepWindow {
   [[nodiscard]] bool is_stored(Step step) const { return stored_steps_.contains(step); }
   /// The first stored step at or after `step`.
   [[nodiscard]] Step get_commit_step(Step step) const;
+  /// As get_commit_step, but without the marks of this epoch. Needs no node lock.
+  [[nodiscard]] Step get_scheduled_commit_step(Step step) const { return scheduled_steps_.find_next(step - 1); }
   /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
   [[nodiscard]] Step get_storage_limit() const;
   [[nodiscard]] Step get_limit() const {
@@ -42,7 +44,9 @@ class StepWindow {
   void add_step_work(Step step, const StepWork& work);
   void add_remote_bytes(Step step, std::uint64_t size_bytes);
   /// For every activation that finishes a stored step. Ignores others.
-  void add_step_output(Step step, const StepOutput& output);
+  void add_reduction_keys(Step step, const std::vector<ReductionKey>& keys);
+  /// The application has marked `step`, so it is a commit step. May be repeated.
+  void add_marked_step(Step step);
   /// Tells storage of the steps of which no activation is live.
   void report_steps_before(Step oldest_live_step);
 
@@ -64,6 +68,7 @@ class StepWindow {
   const Reducer& reducer_;
   RunSettings settings_;
   StoredSteps stored_steps_;
+  StoredSteps scheduled_steps_;                    ///< As `stored_steps_` at the start of the epoch.
   std::map<Step, PendingCommit> pending_commits_;  ///< By stored step.
   Step committed_step_;
   Step gate_step_;

@@ -16,10 +16,8 @@ constexpr std::uint64_t kMaxBatchOutputBytes = 4 << 20;
 
 }  // namespace
 
-void StepOutput::add_successors(const Activation& activation, const StepEnd& step_end) {
+void StepOutput::add_activation(const Activation& activation) {
   if (!reduction_keys) reduction_keys = activation.uncommitted_reductions;
-  if (step_end.continues) token_sum += activation.execution.get_state().get_token();
-  for (const PatchState& child : step_end.spawned) token_sum += child.get_token();
 }
 
 void VisitBatch::add_reduction(const ResolvedReduction& reduction) {
@@ -209,12 +207,13 @@ bool VisitBatch::finish_step(Visit& visit, StepEnd step_end) {
   const Step step = execution.get_id().step;
   StepWork& work = results_.step_work[step];
   work.applied += activation.measurements.work;
-  work.token_sum += activation.token;
   execution.add_to_summary(activation.token, step_end, work.summary);
-  if (step >= visit.last_step || !step_end.continues || !step_end.spawned.empty() ||
+  const bool is_marked = step_end.mark != StepMark::kNone;
+  if (is_marked) visit.contributions.push_back(create_mark_contribution(step, step_end.mark));
+  if (step >= visit.last_step || is_marked || !step_end.continues || !step_end.spawned.empty() ||
       execution.get_state().get_token() != activation.token || !activation.measurements.is_light()) {
     FinishedStep& finished = visit.finished_step.emplace(FinishedStep{std::move(step_end)});
-    if (step == visit.last_step && visit.record_context != nullptr) {
+    if (is_marked || (step == visit.last_step && visit.is_last_step_stored)) {
       finished.create_records(activation, *visit.record_context);
     }
     return false;

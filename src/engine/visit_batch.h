@@ -28,9 +28,8 @@ struct SentMessage {
 
 /// What some activations pass on from a stored step.
 struct StepOutput {
-  void add_successors(const Activation& activation, const StepEnd& step_end);
+  void add_activation(const Activation& activation);
 
-  Token token_sum;
   /// The persistent reductions of the steps that commit together, unless no activation was added.
   std::optional<std::vector<ReductionKey>> reduction_keys;
 };
@@ -38,7 +37,6 @@ struct StepOutput {
 /// What some activations have done in one step that they have finished.
 struct StepWork {
   AppliedWork applied;
-  Token token_sum;  ///< At the start of the step.
   StepSummary summary;
   StepOutput output;
 };
@@ -51,7 +49,8 @@ struct Visit {
   std::vector<TaskIndex> finished_tasks;  ///< Have run outside any visit.
   /// The patch goes on to its next step, up to this one, unless it spawns, merges or is no longer light.
   Step last_step;
-  RecordContext* record_context = nullptr;  ///< Null unless `last_step` is stored.
+  RecordContext* record_context = nullptr;
+  bool is_last_step_stored = false;  ///< A step that the patch marks is stored in any case.
 
   // The results.
   std::vector<Duration> continued_step_times;  ///< The task time of each step after which the patch has gone on.

@@ -69,7 +69,6 @@ void WorkerLedger::add_step_work(std::map<Step, StepWork>& added) {
   for (const auto& [step, work] : added) {
     StepWork& total = step_work[step];
     total.applied += work.applied;
-    total.token_sum += work.token_sum;
     total.summary.merge_summary(work.summary);
   }
   added.clear();

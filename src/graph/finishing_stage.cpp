@@ -33,7 +33,9 @@ std::optional<StepEnd> FinishingStage::take_step_end() {
     return std::nullopt;
   }
   StepEnd step_end{decision_ == Decision::kEndStep,
-                   {std::make_move_iterator(spawned_.begin()), std::make_move_iterator(spawned_.end())}};
+                   {std::make_move_iterator(spawned_.begin()), std::make_move_iterator(spawned_.end())},
+                   execution_.mark_};
+  if (step_end.mark != StepMark::kNone) execution_.declarations_.add_mark(step_end.mark, stage_.step);
   const bool has_successor = step_end.continues || !step_end.spawned.empty();
   if (has_successor && execution_.has_merge_target_)
     throw_error("after sends_to_merge_target, a patch must retire and spawn nothing");

@@ -18,6 +18,8 @@ class FinishingStage final : public StageOutcome {
   void end_step() override { decision_ = Decision::kEndStep; }
   void retire() override { decision_ = Decision::kRetire; }
   PatchEditor& spawn(PatchId id) override { return spawned_.emplace_back(id, Token{}); }
+  void keep_step() override { execution_.mark_ = std::max(execution_.mark_, StepMark::kKeep); }
+  void end_run() override { execution_.mark_ = StepMark::kEnd; }
 
   /// Returns nothing if another stage follows. Throws Error if the decision would lose a token.
   [[nodiscard]] std::optional<StepEnd> take_step_end();

@@ -36,6 +36,7 @@ void PatchExecution::begin_step(Step step) {
   stage_index_ = 0;
   output_token_ = state_.get_token();
   has_merge_target_ = false;
+  mark_ = StepMark::kNone;
   has_stage_ = false;
   declarations_.clear();
   verified_bytes_ = 0;

@@ -9,6 +9,7 @@
 
 #include "base/partial_reduction.h"
 #include "base/patch_message.h"
+#include "base/step_mark.h"
 #include "graph/patch_state.h"
 #include "graph/stage_graph.h"
 #include "graph/step_declarations.h"
@@ -25,6 +26,7 @@ struct TaskOutputs {
 struct StepEnd {
   bool continues = false;  ///< False if the patch retired.
   std::vector<PatchState> spawned;
+  StepMark mark = StepMark::kNone;  ///< If there is one, the caller adds its create_mark_contribution.
 };
 
 /// A necessary condition for messages alone to make a task ready.
@@ -108,7 +110,7 @@ class PatchExecution {
   [[nodiscard]] bool is_awaiting_reduction() const;
   [[nodiscard]] std::uint64_t count_input_bytes() const;
 
-  NUDGE_FIELDS(state_, step_, stage_index_, output_token_, has_merge_target_, has_stage_, is_task_done_,
+  NUDGE_FIELDS(state_, step_, stage_index_, output_token_, has_merge_target_, mark_, has_stage_, is_task_done_,
                is_scratch_allocated_, messages_, reductions_, declarations_, verified_bytes_, block_pieces_)
 
  private:
@@ -157,6 +159,7 @@ class PatchExecution {
   /// What this patch passes to its successors: its own token and inherited ones, less what it gave to a merge target.
   Token output_token_;
   bool has_merge_target_ = false;
+  StepMark mark_ = StepMark::kNone;
   bool has_stage_ = false;
   SmallVector<std::uint8_t, 16> is_task_done_;
   SmallVector<std::uint8_t, 16> is_scratch_allocated_;

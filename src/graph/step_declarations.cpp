@@ -49,8 +49,17 @@ std::vector<ContributionSpec> StepDeclarations::list_rounds() const {
   return rounds;
 }
 
+void StepDeclarations::add_mark(StepMark mark, Step step) {
+  const Contribution contribution = create_mark_contribution(step, mark);
+  add_round({contribution.key.round, contribution.op, contribution.lifetime}, step);
+}
+
 void StepDeclarations::add_stage(const StageGraph& graph, Step step) {
-  for (const ContributionSpec& spec : graph.get_contributions()) add_round(spec, step);
+  for (const ContributionSpec& spec : graph.get_contributions()) {
+    if (is_mark_round(spec.round))
+      throw_error("the reduction round {} is reserved for keep_step and end_run", spec.round);
+    add_round(spec, step);
+  }
   const std::span<const StageGraph::Port> sends = graph.get_sends();
   const StageGraph::Port* repeated = sends_.add_ports(sends);
   if (repeated == nullptr)

@@ -1,6 +1,7 @@
 // The messages and reduction rounds that one patch has declared in one step. Each may be used once.
 #pragma once
 
+#include "base/step_mark.h"
 #include "base/step_summary.h"
 #include "graph/message_set.h"
 
@@ -11,6 +12,7 @@ class StepDeclarations {
   void clear();
   /// Throws Error if the stage uses a message or a round again.
   void add_stage(const StageGraph& graph, Step step);
+  void add_mark(StepMark mark, Step step);
   void add_merge_edge(MergeEdge edge) { merge_edges_.push_back(edge); }
   [[nodiscard]] bool has_receive(PatchId source, MessageTag tag) const { return receives_.contains(source, tag); }
   /// After the last stage. `token` is the patch's at the start of the step.

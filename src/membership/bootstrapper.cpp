@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/marked_steps.h"
 #include "consensus/resume_point.h"
 #include "membership/pause_reason.h"
 #include "membership/start_check.h"
@@ -429,7 +430,8 @@ void Bootstrapper::finish_round(const Round& round) {
     state.configuration = choose_new_voters(acceptors);
   }
   // A node that has not exited yet must not make a resume with more steps a part of the invocation that has ended.
-  const bool is_extension = state.outcome != Outcome::kNone && options_.settings.final_step > state.settings.final_step;
+  const bool is_extension = state.outcome != Outcome::kNone &&
+                            limit_final_step(options_.settings.final_step, state.variables) > state.settings.final_step;
   const Epoch member_epoch = is_extension ? Epoch{} : round.member_epoch;
   if (member_epoch == Epoch{}) {
     const bool keeps_step = previous && may_have_end_marks(state, select_main_run(joiners_.get_joiners()));

@@ -1,5 +1,7 @@
 #include "membership/observer_feed.h"
 
+#include "consensus/marked_steps.h"
+
 namespace nudge {
 namespace {
 
@@ -21,7 +23,9 @@ void ObserverFeed::deliver_updates(ControlObserver& observer) {
     view_ = ViewPointer(state.members, &state.members->get_view());
     observer.on_view(view_);
   }
-  if (view_) deliver_commits(observer, state.committed_step);
+  if (!view_) return;
+  settings_.final_step = limit_final_step(settings_.final_step, state.variables);
+  deliver_commits(observer, state.committed_step);
 }
 
 bool ObserverFeed::deliver_commits(ControlObserver& observer, Step last_step) {

@@ -12,6 +12,8 @@ class BranchControl final : public StageGlobals<Control, StageOutcome> {
       : StageGlobals(stage, stage.get_operation(), &outcome), descriptor_(stage.descriptor) {}
 
   void set_scalar(Scalar scalar, double value) override { descriptor_.scalars[check_scalar(scalar)] = value; }
+  void keep_step() override { descriptor_.header.cursor.mark |= kKeepStepMark; }
+  void end_run() override { descriptor_.header.cursor.mark |= kEndRunMark; }
 
  private:
   Descriptor& descriptor_;
@@ -79,7 +81,12 @@ class RetryBackupOperation final : public Operation {
     }
     back_up_open_contributions(stage.program, outcome.get_patch(), restores_);
     save_retry_rounds(stage, outcome.get_patch(), !restores_);
-    if (restores_) ++stage.get_cursor().attempt;
+    Cursor& cursor = stage.get_cursor();
+    if (restores_) {
+      ++cursor.attempt;
+      cursor.mark = cursor.mark_before_retry;
+    }
+    cursor.mark_before_retry = cursor.mark;
     return index + 1;
   }
 

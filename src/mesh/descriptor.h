@@ -18,14 +18,19 @@ struct RegridSummary {
   std::uint64_t refining_links = 0;  ///< One bit per link, set for the face neighbors that refine.
 };
 
+inline constexpr std::uint8_t kKeepStepMark = 1;
+inline constexpr std::uint8_t kEndRunMark = 2;
+
 /// A patch's position in the step's program. All zero between steps.
 struct Cursor {
   std::uint16_t operation = 0;
   /// 1 if the halos of the likely next exchange have been sent.
   std::uint8_t has_prefetched = 0;
-  std::uint8_t has_regrid_plan = 0;
-  std::uint32_t branch_count = 0;    ///< With `operation`, identifies one execution of it on all patches.
-  std::uint32_t exchange_count = 0;  ///< Numbers the next halo exchange. A whole subcycle counts as one.
+  std::uint8_t has_regrid_plan : 4 = 0;
+  std::uint8_t mark : 2 = 0;               ///< kKeepStepMark and kEndRunMark, as the control functions have set them.
+  std::uint8_t mark_before_retry : 2 = 0;  ///< What a rejected attempt restores.
+  std::uint32_t branch_count = 0;          ///< With `operation`, identifies one execution of it on all patches.
+  std::uint32_t exchange_count = 0;        ///< Numbers the next halo exchange. A whole subcycle counts as one.
   std::uint16_t substep = 0;
   std::uint8_t is_predicting = 0;        ///< 1 while a substep runs without its flux corrections. See subcycle.cpp.
   std::uint8_t has_source_schedule = 0;  ///< Only in a patch that --from has converted. See inherited_reductions.h.

@@ -74,8 +74,13 @@ void SimulationBase::finish_stage(StageOutcome& outcome) const {
   do {
     const Operation& operation = stage.get_operation();
     close_awaited_results(stage, outcome.get_patch());
+    const std::uint8_t mark = stage.get_cursor().mark;  // The operation that ends the step clears it.
     int next_operation = operation.finish_stage(stage, outcome);
-    if (next_operation == kNoOperation) return;
+    if (next_operation == kNoOperation) {
+      if ((mark & kKeepStepMark) != 0) outcome.keep_step();
+      if ((mark & kEndRunMark) != 0) outcome.end_run();
+      return;
+    }
     if (stage.get_cursor().is_predicting != 0) {
       // No field is dead yet, because the predicted operations run again.
       while (stage.program.operations[next_operation]->is_skipped_in_prediction) ++next_operation;

@@ -5,6 +5,7 @@
 #include "archive/archive_format.h"
 #include "archive/archive_state.h"
 #include "archive/prune_files.h"
+#include "consensus/marked_steps.h"
 
 namespace nudge {
 
@@ -19,6 +20,7 @@ void resolve_invocation_settings(SettingsRequest request, Step default_final_ste
   const SettingMap values = request.merge_values();
   if (has_assumed_steps && get_setting(values, kStepsSetting).empty()) state.settings.final_step = default_final_step;
   state.settings = apply_settings(state.settings, values);
+  state.settings.final_step = limit_final_step(state.settings.final_step, state.variables);
   const Step released_step = parse_retention_state(state.variables).archived;
   if (released_step != Step{} && get_setting(values, kArchiveSetting) != get_setting(stored, kArchiveSetting))
     state.variables[kFormerArchiveStepVariable] = std::to_string(released_step.value);

@@ -63,7 +63,9 @@ class NodeStorage final : public Storage {
     context_.view = view;
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     advance_committed_step(view->get_base_step());
-    context_.stored_steps = {context_.control.get_settings(), max_checkpoint_interval_, recomputation_};
+    StoredSteps stored_steps(context_.control.get_settings(), max_checkpoint_interval_, recomputation_);
+    stored_steps.copy_marked_steps(context_.stored_steps);
+    context_.stored_steps = std::move(stored_steps);
     quarantine_.on_view();
     pruner_.on_view();
     update_retention();
@@ -113,6 +115,13 @@ class NodeStorage final : public Storage {
   void release_recomputed_step(Step step) override { quarantine_.release_step(step); }
 
   [[nodiscard]] StoredSteps get_stored_steps() const override { return context_.stored_steps; }
+
+  void add_marked_step(Step step) override {
+    const Step former_commit_step = context_.stored_steps.find_next(step - 1);
+    context_.stored_steps.add_marked_step(step);
+    reporter_.split_commit(step, former_commit_step);
+    progress_timer_.start_unless_pending({});
+  }
 
   void on_status_change() override {
     if (!context_.view) return;
@@ -185,6 +194,7 @@ class NodeStorage final : public Storage {
   }
 
   void release_durable_steps() {
+    context_.stored_steps.drop_marks_through(context_.durable_step);
     writer_.on_commit();
     if (is_congested_) progress_timer_.start_unless_pending({});
     reporter_.on_commit();

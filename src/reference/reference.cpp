@@ -48,8 +48,12 @@ class ReferenceRun {
     for (Step step = commit_.previous_step + 1; step <= options_.final_step; step = step + 1) {
       compute_step(step);
       verify_step();
+      const StepMark mark = patches_.front().step_end.value().mark;
+      if (mark != StepMark::kNone) add_mark_result(step, mark);
       replace_patches();
-      if (is_commit_step(step, options_.commit_interval, options_.final_step)) report_step(step);
+      if (mark != StepMark::kNone || is_commit_step(step, options_.commit_interval, options_.final_step))
+        report_step(step, mark);
+      if (mark == StepMark::kEnd) break;
       std::erase_if(results_, [&](const auto& entry) {
         return entry.second.lifetime == Lifetime::kStep || entry.first.step + kMaxReductionLag <= step;
       });
@@ -194,6 +198,11 @@ class ReferenceRun {
     open_reductions_.erase(entry);
   }
 
+  void add_mark_result(Step step, StepMark mark) {
+    const Contribution contribution = create_mark_contribution(step, mark);
+    for (std::size_t index = 0; index < patches_.size(); ++index) add_contribution(index, contribution);
+  }
+
   void replace_patches() {
     std::vector<PatchState> children;
     for (ReferencePatch& patch : patches_) {
@@ -212,8 +221,9 @@ class ReferenceRun {
     NUDGE_CHECK(token_sum == kTotalToken);
   }
 
-  void report_step(Step step) {
-    const bool needs_records = options_.needs_records && options_.needs_records(step);
+  void report_step(Step step, StepMark mark) {
+    const bool needs_records = (options_.needs_kept_records && mark != StepMark::kNone) ||
+                               (options_.needs_records && options_.needs_records(step));
     std::vector<PatchRecord> records(patches_.size());
     visit_patches([&](ReferencePatch& patch) {
       if (needs_records) patch.execution.get_state().forget_stored_chunks();

@@ -33,6 +33,7 @@ struct ReferenceOptions {
   bool check_determinism = false;
   /// True for the steps whose records are passed to on_step. By default none.
   std::function<bool(Step)> needs_records;
+  bool needs_kept_records = false;  ///< Adds the steps of keep_step and end_run to those.
   /// Called for each commit step. The records are in patch order and have all their chunks.
   std::function<void(const CommitRecord&, const std::vector<PatchRecord>&)> on_step;
 };

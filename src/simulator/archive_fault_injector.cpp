@@ -4,9 +4,7 @@
 
 namespace nudge {
 
-bool ArchiveFaultInjector::is_finished() const {
-  return cluster_.get_acknowledged_step() >= cluster_.get_options().node.control.settings.final_step;
-}
+bool ArchiveFaultInjector::is_finished() const { return cluster_.get_acknowledged_step() >= cluster_.get_final_step(); }
 
 void ArchiveFaultInjector::on_acknowledgement(Machine& machine, const CommitRecord& commit) {
   const Duration commit_gap = machine.get_time() - std::exchange(last_commit_time_, machine.get_time());

@@ -118,7 +118,7 @@ void FaultInjector::choose_next_trigger() {
     triggers_on_view_ = true;
   } else {
     const Step step = cluster_.get_acknowledged_step();
-    const std::uint64_t step_count = cluster_.get_options().node.control.settings.final_step.value - step.value;
+    const std::uint64_t step_count = cluster_.get_final_step().value - step.value;
     trigger_step_ = step + random_.draw_index(1 + step_count / (remaining_count_ + 1));
   }
   simulator_.schedule(kTriggerTimeout, [this, count = trigger_count_] {
@@ -126,9 +126,7 @@ void FaultInjector::choose_next_trigger() {
   });
 }
 
-bool FaultInjector::is_finished() const {
-  return cluster_.get_acknowledged_step() == cluster_.get_options().node.control.settings.final_step;
-}
+bool FaultInjector::is_finished() const { return cluster_.get_acknowledged_step() == cluster_.get_final_step(); }
 
 void FaultInjector::trigger_after(Duration max_delay) {
   ++trigger_count_;

@@ -13,8 +13,12 @@ class InterceptedApplication final : public Application {
   /// Replaces run_task. It is passed the decorated application.
   using TaskInterceptor = std::function<void(const Application&, TaskContext&)>;
 
-  InterceptedApplication(const Application& inner, TaskInterceptor interceptor)
-      : inner_(inner), interceptor_(std::move(interceptor)) {}
+  /// Replaces finish_stage.
+  using StageInterceptor = std::function<void(const Application&, StageOutcome&)>;
+
+  InterceptedApplication(const Application& inner, TaskInterceptor interceptor,
+                         StageInterceptor stage_interceptor = &Application::finish_stage)
+      : inner_(inner), interceptor_(std::move(interceptor)), stage_interceptor_(std::move(stage_interceptor)) {}
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override {
     return inner_.get_configuration();
@@ -40,11 +44,12 @@ class InterceptedApplication final : public Application {
   void initialize_patch(PatchEditor& patch) const override { inner_.initialize_patch(patch); }
   void build_stage(const StageInfo& stage, StageBuilder& builder) const override { inner_.build_stage(stage, builder); }
   void run_task(TaskContext& task) const override { interceptor_(inner_, task); }
-  void finish_stage(StageOutcome& outcome) const override { inner_.finish_stage(outcome); }
+  void finish_stage(StageOutcome& outcome) const override { stage_interceptor_(inner_, outcome); }
 
  private:
   const Application& inner_;
   TaskInterceptor interceptor_;
+  StageInterceptor stage_interceptor_;
 };
 
 }  // namespace nudge

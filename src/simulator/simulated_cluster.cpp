@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/step_mark.h"
 #include "client/operations.h"
 #include "membership/join_list.h"
 #include "simulator/discarding_disk.h"
@@ -60,6 +61,7 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
     const std::scoped_lock lock(cluster_.observer_mutex_);
     if (commit.step > cluster_.acknowledged_step_) {
       cluster_.acknowledged_step_ = commit.step;
+      if (find_step_mark(commit) == StepMark::kEnd) cluster_.expect_end_run(commit.step);
       platform_.process.log(LogLevel::kDebug, fmt::format("step {} is acknowledged", commit.step));
       for (ClusterObserver* observer : cluster_.observers_) observer->on_acknowledgement(machine_, commit);
     }

@@ -88,6 +88,12 @@ class SimulatedCluster {
   /// Of each running node, since its first view.
   [[nodiscard]] std::vector<MachineTraffic> list_traffic();
   [[nodiscard]] Step get_acknowledged_step() const { return acknowledged_step_; }
+  /// That of the options, or the earlier step of an end_run once that is acknowledged or expected.
+  [[nodiscard]] Step get_final_step() const {
+    const Step final_step = options_.node.control.settings.final_step;
+    return std::min(final_step, end_run_step_.value_or(final_step));
+  }
+  void expect_end_run(Step step) { end_run_step_ = step; }
   /// Of the highest epoch that any node has begun, or null.
   [[nodiscard]] const ViewPointer& get_newest_view() const { return newest_view_; }
   /// Empty unless a node has reported the run as failed, or has exited with a failure.
@@ -105,6 +111,7 @@ class SimulatedCluster {
   std::mutex observer_mutex_;
   std::vector<ClusterObserver*> observers_;
   Step acknowledged_step_;
+  std::optional<Step> end_run_step_;
   ViewPointer newest_view_;
   Simulator simulator_;
 };

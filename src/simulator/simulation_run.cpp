@@ -5,6 +5,7 @@
 
 #include "archive/archive_format.h"
 #include "base/check.h"
+#include "base/step_mark.h"
 #include "simulator/checkers/archive_checker.h"
 #include "simulator/checkers/bit_identity_checker.h"
 #include "simulator/checkers/commit_order_checker.h"
@@ -49,6 +50,10 @@ SimulationRun::SimulationRun(const Application& application, const SimulationOpt
 }
 
 void SimulationRun::add_checkers(const ExpectedRun& expected) {
+  if (!expected.steps.empty()) {
+    const CommitRecord& last_commit = expected.steps.rbegin()->second.commit;
+    if (find_step_mark(last_commit) == StepMark::kEnd) cluster_.expect_end_run(last_commit.step);
+  }
   NUDGE_CHECK(options_.cluster.simulator.thread_count == 1);
   checkers_.push_back(std::make_unique<BitIdentityChecker>(expected));
   inspector_ = std::make_unique<DiskInspector>(cluster_, expected);
@@ -83,14 +88,13 @@ void SimulationRun::run_for(Duration duration) {
 
 void SimulationRun::run_until_finished() {
   Simulator& simulator = cluster_.get_simulator();
-  const Step final_step = cluster_.get_options().node.control.settings.final_step;
   has_restarted_for_archive_ = false;
   archive_injector_.inject_fault();
   Step step;
   std::uint64_t task_count = 0;
   Duration commit_time = simulator.get_time();
   Duration task_time = commit_time;
-  while (step < final_step || !injector_.is_healed() || !archive_injector_.is_healed()) {
+  while (step < cluster_.get_final_step() || !injector_.is_healed() || !archive_injector_.is_healed()) {
     run_for(kCheckInterval);
     const Duration now = simulator.get_time();
     const Step previous_step = std::exchange(step, cluster_.get_acknowledged_step());

@@ -18,13 +18,16 @@ StoredSteps::StoredSteps(const RunSettings& settings, std::uint64_t max_interval
 Step StoredSteps::find_next(Step step) const {
   const Grid& grid = find_grid(step + 1);
   const std::uint64_t offset = grid.get_offset(step);
-  return std::min(step + std::min(grid.interval - offset % grid.interval, grid.commit_interval - offset),
-                  grid.last_step);
+  const auto marked = marked_steps_.upper_bound(step);
+  return std::min({step + std::min(grid.interval - offset % grid.interval, grid.commit_interval - offset),
+                   grid.last_step, marked == marked_steps_.end() ? grid.last_step : *marked});
 }
 
 Step StoredSteps::find_previous(Step step) const {
   const Grid& grid = find_grid(step);
-  const Step previous_step = step - 1 - grid.get_offset(step - 1) % grid.interval;
+  Step previous_step = step - 1 - grid.get_offset(step - 1) % grid.interval;
+  if (const auto marked = marked_steps_.lower_bound(step); marked != marked_steps_.begin())
+    previous_step = std::max(previous_step, *std::prev(marked));
   return step > target_step_ ? std::max(previous_step, target_step_) : previous_step;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "base/commit_record.h"
 #include "consensus/replicated_state.h"
@@ -11,13 +12,20 @@ namespace nudge {
 /// Spilling bounds the bytes in between, and uses no link. See journal/bounded-memory.md.
 inline constexpr std::uint64_t kDefaultMaxCheckpointInterval = 256;
 
-/// The *stored* steps: the commits, and the checkpoints that divide their interval evenly.
+/// The *stored* steps: the commits, and the checkpoints that divide their interval evenly. The commits follow from the
+/// settings, apart from those that the application marks.
 class StoredSteps {
  public:
   StoredSteps() = default;
   /// The steps of `recomputation` keep the commits that they had, also under other settings.
   StoredSteps(const RunSettings& settings, std::uint64_t max_interval,
               const std::optional<Recomputation>& recomputation = {});
+
+  void add_marked_step(Step step) { marked_steps_.insert(step); }
+  void copy_marked_steps(const StoredSteps& other) { marked_steps_ = other.marked_steps_; }
+  void drop_marks_through(Step step) { marked_steps_.erase(marked_steps_.begin(), marked_steps_.upper_bound(step)); }
+  /// For a step that is not durable yet, as far as this node knows.
+  [[nodiscard]] bool is_marked(Step step) const { return marked_steps_.contains(step); }
 
   /// The greatest distance between two stored steps after the last commit.
   [[nodiscard]] std::uint64_t get_interval() const { return present_grid_.interval; }
@@ -50,12 +58,13 @@ class StoredSteps {
   }
   [[nodiscard]] bool is_commit(Step step) const {
     const Grid& grid = find_grid(step);
-    return grid.get_offset(step) == 0 || step == grid.last_step;
+    return grid.get_offset(step) == 0 || step == grid.last_step || is_marked(step);
   }
 
   Grid present_grid_;
   std::vector<Grid> former_grids_;  ///< Of the recomputation, ascending.
   Step target_step_;                ///< Likewise, or zero.
+  std::set<Step> marked_steps_;
 };
 
 /// Adds those of `pending_reductions` to `checkpoint` that belong to it and that a later step can await.

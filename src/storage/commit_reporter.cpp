@@ -8,10 +8,6 @@ constexpr Duration kChildReportTimeout = std::chrono::milliseconds(100);
 /// A new root may get a report before the results of the former epoch.
 constexpr Duration kResultPollInterval = std::chrono::milliseconds(10);
 
-bool is_report_complete(const StepReport& total) {
-  return total.tally.token_sum == kTotalToken && total.work.token_balance == Token{} && total.reduction_keys;
-}
-
 CommitRecord create_commit(const StepReport& total, Step previous_step, std::vector<ReductionResult> results) {
   return {.step = total.step,
           .previous_step = previous_step,
@@ -83,8 +79,8 @@ void CommitReporter::count_record(const PatchRecord& record) {
 void CommitReporter::finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions) {
   if (step <= context_.durable_step) return;
   LocalStep& last = local_steps_[step];
-  last.report.work += {work.applied, work.token_balance};
-  if (work.token_balance != Token{} || work.applied.task_count > 0 || !work.summaries.empty()) last.is_reported = false;
+  last.report.work.applied += work.applied;
+  if (work.applied.task_count > 0 || !work.summaries.empty()) last.is_reported = false;
   validator_.add_local_summaries(step, std::move(work.summaries));
   if (reductions && !last.report.reduction_keys) {
     std::ranges::transform(*reductions, std::back_inserter(last.report.reduction_keys.emplace()),
@@ -93,6 +89,21 @@ void CommitReporter::finish_step(Step step, FinishedWork work, std::optional<std
   }
   for (auto& [local_step, local] : local_steps_) {
     if (local_step <= step) local.is_finished = true;
+  }
+}
+
+void CommitReporter::split_commit(Step step, Step later_step) {
+  if (later_step != step && validator_.move_local_summaries(later_step, step)) {
+    LocalStep& later = local_steps_[later_step];
+    LocalStep& local = local_steps_[step];
+    local.report.work.applied += std::exchange(later.report.work.applied, {});
+    local.is_finished = later.is_finished;
+    local.is_reported = later.is_reported = false;
+  }
+  if (!context_.is_root()) return;
+  // Their reports may have arrived before the mark.
+  for (const Step reported_step : {step, later_step}) {
+    if (reports_.find_reports(reported_step) != nullptr) validate_step(reported_step);
   }
 }
 
@@ -115,6 +126,16 @@ bool CommitReporter::accept_report(Step step, NodeId child) {
   if (step <= context_.durable_step) return false;
   validator_.add_reporting_child(step, child);
   return true;
+}
+
+bool CommitReporter::is_report_complete(const StepReport& total) const {
+  if (total.tally.token_sum != kTotalToken || !total.reduction_keys) return false;
+  // While a mark has reached only some nodes, the summaries are of other steps than the root expects.
+  Step step = std::max(context_.durable_step, context_.stored_steps.find_previous(total.step));
+  return std::ranges::all_of(total.work.summaries, [&](const auto& entry) {
+    step = step + 1;
+    return entry.first == step && entry.second.is_complete();
+  });
 }
 
 void CommitReporter::validate_step(Step step) {

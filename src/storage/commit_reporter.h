@@ -42,6 +42,8 @@ class CommitReporter {
   void count_record(const PatchRecord& record);
   /// See Storage::finish_step.
   void finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions);
+  /// `step` has become a commit step. Until now, it was part of the commit of `later_step`, which may equal it.
+  void split_commit(Step step, Step later_step);
   /// The records of `step` have left the RecordQuarantine.
   void repeat_report(Step step) { local_steps_[step].is_reported = false; }
   /// Reports the finished steps that have changed since their last report. See RecordWriter::count_synced_domains.
@@ -55,6 +57,7 @@ class CommitReporter {
   };
 
   [[nodiscard]] bool accept_report(Step step, NodeId child);
+  [[nodiscard]] bool is_report_complete(const StepReport& total) const;
   /// On the root.
   void validate_step(Step step);
   /// Returns false if the step has yet to be stored.

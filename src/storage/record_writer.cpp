@@ -209,7 +209,10 @@ void RecordWriter::update_shortage_pause() {
 }
 
 RecordWriter::SegmentPointer RecordWriter::open_segment(Step step) {
-  const bool is_periodic = context_.retention.is_periodic(step) && context_.control.get_settings().keep_every > 1;
+  const RunSettings& settings = context_.control.get_settings();
+  const bool drops_steps = settings.keep_every > 1 || (settings.keep_every == 0 && settings.keep_last > 0);
+  const bool is_periodic = (context_.retention.is_periodic(step) && settings.keep_every > 1) ||
+                           (context_.stored_steps.is_marked(step) && drops_steps);
   const bool is_checkpoint = context_.stored_steps.is_checkpoint(step);
   SegmentPointer& commit_segment = is_periodic ? periodic_segment_ : rolling_segment_;
   SegmentPointer& segment = is_checkpoint ? checkpoint_segments_[step] : commit_segment;

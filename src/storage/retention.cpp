@@ -5,6 +5,7 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "consensus/marked_steps.h"
 #include "consensus/replicated_state.h"
 
 namespace nudge {
@@ -92,7 +93,7 @@ bool RetentionState::is_periodic(Step step) const {
 }
 
 bool RetentionState::is_kept(Step step) const {
-  return (is_periodic(step) || end_steps.contains(step.value)) && !is_pruned(step);
+  return (is_periodic(step) || end_steps.contains(step.value) || marked_steps.contains(step)) && !is_pruned(step);
 }
 
 bool RetentionState::is_dropped(Step step) const {
@@ -123,6 +124,7 @@ RetentionState parse_retention_state(const Variables& variables) {
     // Release 0.1 advanced `archived` when it wrote a step. Those that the nodes still hold are read back first.
     if (state.archived > state.horizon) state.end_steps.insert(std::exchange(state.archived, state.horizon).value);
   });
+  state.marked_steps = parse_marked_steps(variables);
   for (const auto& [key, value] : variables) {
     if (const auto rule = parse_prune_rule(key, kPruneVariablePrefix)) state.prune_rules.push_back(*rule);
   }
@@ -194,7 +196,8 @@ std::optional<std::string> Retention::explain_drop(Step step) const {
   }
   if (target_state_.is_pruned(step)) return fmt::format("step {} was dropped by the prune command", step);
   // With end steps, `archived` may be the horizon of a state from release 0.1.
-  if (is_periodic(step) || (step == target_state_.archived && target_state_.end_steps.empty())) {
+  if (is_periodic(step) || target_state_.marked_steps.contains(step) ||
+      (step == target_state_.archived && target_state_.end_steps.empty())) {
     return fmt::format("step {} was dropped from the nodes by retention, and is in the --archive directory", step);
   }
   return fmt::format("step {} was dropped by retention (--keep-last, --keep-every); every step after {} is saved", step,

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/step_set.h"
 #include "consensus/end_marks.h"
 #include "consensus/prune_rule.h"
 #include "membership/control_plane.h"
@@ -43,6 +44,7 @@ struct RetentionState {
   std::vector<StepSeries> pinned;
   /// The steps after `archived` at which an invocation with an archive has ended. Offline readers add the EndMarks.
   std::set<std::uint64_t> end_steps;
+  StepSet marked_steps;  ///< Those of keep_step and end_run, from their own variable. They are kept like periodic ones.
   std::vector<PruneRule> prune_rules;  ///< From their own variables. They override all of the above.
   Step origin_step;  ///< The --from-step. The steps up to it count as pruned: the run has only their commits.
 
@@ -54,7 +56,7 @@ struct RetentionState {
   [[nodiscard]] bool is_dropped(Step step) const;
 
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
-  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, prune_rules, origin_step)
+  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, marked_steps, prune_rules, origin_step)
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);

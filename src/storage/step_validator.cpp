@@ -75,6 +75,13 @@ void StepValidator::add_local_summaries(Step commit_step, StepSummaries summarie
   merge_summaries(total, summaries);
 }
 
+bool StepValidator::move_local_summaries(Step commit_step, Step new_commit_step) {
+  StepSummaries moved = take_summaries_through(local_summaries_[commit_step], new_commit_step);
+  if (moved.empty()) return false;
+  add_local_summaries(new_commit_step, std::move(moved));
+  return true;
+}
+
 StepSummaries StepValidator::create_local_report(Step commit_step) {
   StepSummaries& summaries = local_summaries_[commit_step];
   std::size_t id_count = 0;

@@ -24,6 +24,8 @@ class StepValidator {
 
   /// Of activations that finished on this node.
   void add_local_summaries(Step commit_step, StepSummaries summaries);
+  /// Moves those of the steps up to `new_commit_step` to it. Returns false if there are none.
+  [[nodiscard]] bool move_local_summaries(Step commit_step, Step new_commit_step);
   [[nodiscard]] StepSummaries create_local_report(Step commit_step);
   /// The child's subtree has reported activations of the commit.
   void add_reporting_child(Step commit_step, NodeId child);

@@ -46,17 +46,15 @@ struct RecordFilter {
 /// What some activations of one commit's steps have done.
 struct FinishedWork {
   AppliedWork applied;
-  /// Zero over all activations. It makes the commit wait for those that leave no record, so the counts are exact.
-  Token token_balance;
+  /// The commit waits until all are complete. That includes the activations that leave no record.
   StepSummaries summaries;
 
   FinishedWork& operator+=(const FinishedWork& other) {
     applied += other.applied;
-    token_balance += other.token_balance;
     merge_summaries(summaries, other.summaries);
     return *this;
   }
-  NUDGE_FIELDS(applied, token_balance, summaries)
+  NUDGE_FIELDS(applied, summaries)
 };
 
 /// Lower bounds over all commits and all records of saved steps, at most 3, as far as the members have detected their
@@ -116,8 +114,11 @@ class Storage {
   /// On the root: `step` has its committed digest, so the members may store it.
   virtual void release_recomputed_step(Step step) = 0;
   virtual void on_status_change() = 0;
-  /// Valid from the first view, and constant within an epoch.
+  /// Valid from the first view. Within an epoch only add_marked_step adds to them.
   [[nodiscard]] virtual StoredSteps get_stored_steps() const = 0;
+  /// The application has marked the uncommitted `step`. Call it before write_record and finish_step for that step. Work
+  /// up to it that was passed with a later commit step moves to this one.
+  virtual void add_marked_step(Step step) = 0;
 
   /// Takes a record that this incarnation computed, once. Storage replicates and reports it, again in every new
   /// epoch, until its step commits.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/history_gap.h"
+#include "base/step_mark.h"
 #include "platform/linux_process.h"
 
 namespace nudge {
@@ -34,7 +35,7 @@ std::vector<SeriesColumns> list_series(const mesh::Configuration& configuration,
     }
   }
   for (const auto& [key, values] : results) {
-    if (key.round == mesh::kScalarRound && !scalars.empty()) continue;
+    if ((key.round == mesh::kScalarRound && !scalars.empty()) || is_mark_round(key.round)) continue;
     if (!reductions.contains(key.round)) reductions[key.round] = {fmt::format("round_{}", key.round), key.round};
     std::size_t& element_count = reductions[key.round].element_count;
     element_count = std::max(element_count, values.size());

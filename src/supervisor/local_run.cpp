@@ -106,7 +106,9 @@ ExitCode run_local_cluster(const LocalRunOptions& arguments, const ApplicationFa
     RunFollower follower(workload.final_step, nodes);
     const std::optional<RunStatus> reported_status =
         follower.follow_nodes(secret_file, endpoint_file, [&] { claim_run_directory(options.directory); });
-    const bool is_complete = reported_status && reported_status->committed_step >= workload.final_step;
+    const bool is_complete =
+        reported_status && (reported_status->committed_step >= workload.final_step ||
+                            get_exit_code(*reported_status, workload.final_step) == ExitCode::kFinished);
     exit_failure = follower.wait_for_nodes(is_complete || !options.run.archive_directory.empty());
     nodes.send_signal(SIGKILL);
     status = reported_status ? *reported_status : follower.follow_directories(options.directory);

@@ -76,6 +76,7 @@ void NodeSupervisor::on_view(const ViewPointer& view) {
 
 void NodeSupervisor::on_status_change() {
   const RunStatus status = node_.get_control().get_status();
+  if (final_step_) final_step_ = node_.get_control().get_settings().final_step;  // end_run lowers it.
   if (has_ended(status.state) && (!end_status_ || status.state == RunState::kFailed)) {
     state_.end_status = end_status_ = status;
     state_.stop_heartbeat.start_updates();

@@ -12,7 +12,7 @@
 namespace nudge {
 
 inline constexpr std::uint64_t kWireMagic = 0x504354454744554eULL;  // "NUDGETCP"
-inline constexpr std::uint64_t kWireVersion = 7;
+inline constexpr std::uint64_t kWireVersion = 8;
 
 /// Each end sends this first. Its size and first two fields are the same in every wire version.
 struct Hello {

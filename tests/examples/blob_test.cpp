@@ -70,7 +70,7 @@ PlasmaState measure_manufactured_error(int patch_cells, int max_level) {
                           .diffusivity = kDiffusivity,
                           .sheath_conductivity = kConductivity,
                           .max_dt = kEndTime / (2 * patch_cells),
-                          .end_time = kEndTime,
+                          .schedule = {.stop_time = kEndTime},
                           .solver_tolerance = 1e-7,
                           .initial_state = ManufacturedSolution::get_state,
                           .source = ManufacturedSolution::get_source};

@@ -69,11 +69,11 @@ void visit_cells(const Settings& settings, const StepSnapshot& step, const Funct
 /// The L1 error of the density at the end time.
 double measure_density_error(const Settings& settings, int step_count) {
   const StepSnapshot step = run_simulation(create_simulation(settings), step_count).back();
-  EXPECT_NEAR(step.patches[0].descriptor.scalars[0], settings.end_time, 1e-14);
+  EXPECT_NEAR(step.patches[0].descriptor.scalars[0], settings.schedule.stop_time, 1e-14);
   const ExactSolution exact;
   double error = 0;
   visit_cells(settings, step, [&](double x, const GasState& state, double volume) {
-    error += std::abs(state[kDensity] - exact.get_density((x - 0.5) / settings.end_time)) * volume;
+    error += std::abs(state[kDensity] - exact.get_density((x - 0.5) / settings.schedule.stop_time)) * volume;
   });
   std::cout << settings.root_patch_count << " roots, max_level " << settings.max_level << ": " << step.patches.size()
             << " patches, L1 error " << error << "\n";
@@ -90,7 +90,8 @@ TEST(ShockTube, RefinementApproachesTheExactSolutionAsAUniformFineMeshDoes) {
 }
 
 TEST(ShockTube, ConservesMassAndEnergyToRoundOffThroughReflections) {
-  const Settings settings{.root_patch_count = 6, .patch_cells = 8, .end_time = 1, .refinement_threshold = 0.05};
+  const Settings settings{
+      .root_patch_count = 6, .patch_cells = 8, .schedule = {.stop_time = 1}, .refinement_threshold = 0.05};
   const std::vector<StepSnapshot> steps = run_simulation(create_simulation(settings), 160);
   EXPECT_GT(steps.back().patches[0].descriptor.scalars[0], 0.5);
   for (const StepSnapshot& step : steps) {

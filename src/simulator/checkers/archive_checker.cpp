@@ -2,6 +2,7 @@
 
 #include "archive/archive_format.h"
 #include "archive/offline_reader.h"
+#include "base/step_mark.h"
 #include "simulator/volume_reader.h"
 
 namespace nudge {
@@ -10,7 +11,8 @@ bool ArchiveChecker::is_kept(Step step) const {
   const ClusterOptions& options = cluster_.get_options();
   const RunSettings& former = options.former_settings;
   const std::uint64_t period = (step <= former.final_step ? former : options.node.control.settings).keep_every;
-  return (end_steps_.contains(step) || (period != 0 && step.value % period == 0)) &&
+  const bool is_marked = find_step_mark(expected_.steps.at(step).commit) != StepMark::kNone;
+  return (is_marked || end_steps_.contains(step) || (period != 0 && step.value % period == 0)) &&
          !options.prune_rule.deletes_step(step);
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/step_mark.h"
+
 namespace nudge {
 namespace {
 
@@ -29,6 +31,7 @@ std::vector<Step> list_kept_steps(const ClusterOptions& options, const ExpectedR
   std::vector<Step> kept_steps;
   std::ranges::copy_if(commits, std::back_inserter(kept_steps), [&](Step step) {
     if (options.prune_rule.deletes_step(step)) return false;
+    if (find_step_mark(expected.steps.at(step).commit) != StepMark::kNone) return true;
     if (step > former.final_step) return is_kept_by(settings, step, last_step);
     return is_kept_by(former, step, is_window_smaller ? former.final_step : last_step);
   });

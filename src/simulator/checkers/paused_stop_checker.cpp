@@ -4,6 +4,7 @@
 
 #include "archive/archive_format.h"
 #include "archive/consumer_positions.h"
+#include "base/step_mark.h"
 #include "simulator/checkers/archive_checker.h"
 #include "simulator/checkers/disk_inspector.h"
 
@@ -49,7 +50,9 @@ void check_paused_stop(SimulatedCluster& cluster, const ExpectedRun& expected, c
   const ControlOptions& options = cluster.get_options().node.control;
   const std::uint64_t period = options.settings.keep_every;
   for (const auto& [step, expected_step] : expected.steps) {
-    const bool is_kept = step == logged_step || step == acknowledged_step || (period != 0 && step.value % period == 0);
+    const bool is_kept = step == logged_step || step == acknowledged_step ||
+                         (period != 0 && step.value % period == 0) ||
+                         find_step_mark(expected_step.commit) != StepMark::kNone;
     if (step > logged_step || !is_kept || std::ranges::binary_search(archived_steps, step)) continue;
     if (holds_step(disks, expected, step))
       throw_error("the archive lacks the kept step {}, which the stopped nodes hold", step);

@@ -56,7 +56,7 @@ void inject_disk_faults(SimulationRun& run, std::uint64_t seed) {
   Simulator& simulator = cluster.get_simulator();
   const auto advance_to_random_step = [&] {
     const Step step = cluster.get_acknowledged_step();
-    const std::uint64_t remaining_count = cluster.get_options().node.control.settings.final_step.value - step.value;
+    const std::uint64_t remaining_count = cluster.get_final_step().value - step.value;
     const Step trigger_step = step + random.draw_index(1 + remaining_count / 2);
     simulator.run_until([&] { return cluster.get_acknowledged_step() >= trigger_step; }, kDiskFaultTriggerTimeout);
     simulator.run_for(random.draw_log_uniform(10us, 100ms));

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "simulator/checkers/paused_stop_checker.h"
+#include "simulator/intercepted_application.h"
 #include "simulator/testing/disk_faults.h"
 #include "simulator/testing/lost_records.h"
 #include "simulator/testing/machine_turnover.h"
@@ -202,6 +203,30 @@ FaultScenario generate_paused_stop_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_marked_steps_scenario(std::uint64_t seed) {
+  SeededRandom random(mix_bits(seed + 6));
+  const std::array generators{generate_fault_scenario,        generate_fault_scenario,
+                              generate_fault_scenario,        generate_disk_fault_scenario,
+                              generate_lost_records_scenario, generate_paused_stop_scenario};
+  FaultScenario scenario = random.draw_element(generators)(seed);
+  RunSettings& settings = scenario.simulation.cluster.node.control.settings;
+  if (scenario.resumed_step_count == 0) {
+    const std::uint64_t factor = random.draw_element(std::array{1, 3, 10});
+    settings.commit_interval *= factor;
+    settings.keep_every *= factor;
+  }
+  const Step last_step = settings.final_step + scenario.resumed_step_count;
+  const double keep_probability = random.draw_element(std::array{0.1, 0.3, 0.8});
+  for (Step step{1}; step <= last_step; step = step + 1) {
+    if (random.draw_boolean(keep_probability)) scenario.step_marks[step] = StepMark::kKeep;
+  }
+  if (scenario.resumed_step_count == 0 && random.draw_boolean(0.7)) {
+    scenario.step_marks[last_step] = StepMark::kEnd;
+    settings.final_step = last_step + random.draw_element(std::array{0, 1, 1000});
+  }
+  return scenario;
+}
+
 std::string describe_scenario(const FaultScenario& scenario) {
   const ClusterOptions& cluster = scenario.simulation.cluster;
   const RunSettings& settings = cluster.node.control.settings;
@@ -216,13 +241,19 @@ std::string describe_scenario(const FaultScenario& scenario) {
 }
 
 std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver* observer) {
-  const auto application = stencil::create_application(scenario.workload, 1, scenario.cost_scale);
+  const auto stencil_application = stencil::create_application(scenario.workload, 1, scenario.cost_scale);
+  const InterceptedApplication application(
+      *stencil_application, &Application::run_task, [&](const Application& inner, StageOutcome& outcome) {
+        if (const auto mark = scenario.step_marks.find(outcome.get_stage().step); mark != scenario.step_marks.end())
+          mark->second == StepMark::kEnd ? outcome.end_run() : outcome.keep_step();
+        inner.finish_stage(outcome);
+      });
   const RunSettings& settings = scenario.simulation.cluster.node.control.settings;
   const Step final_step = settings.final_step + scenario.resumed_step_count;
   const ExpectedRun expected =
-      compute_expected_resumed_run(*application, settings, scenario.settings_change, final_step);
+      compute_expected_resumed_run(application, settings, scenario.settings_change, final_step);
 
-  SimulationRun run(*application, scenario.simulation);
+  SimulationRun run(application, scenario.simulation);
   run.add_checkers(expected);
   if (observer != nullptr) run.get_cluster().add_observer(*observer);
   run.start();

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/step_mark.h"
 #include "simulator/simulation_run.h"
 #include "simulator/testing/changed_settings.h"
 #include "stencil/workload.h"
@@ -17,6 +18,7 @@ struct FaultScenario {
   std::uint64_t resumed_step_count = 0;
   SettingsChange settings_change;        ///< Of that resume.
   std::size_t turnover_event_count = 0;  ///< See run_machine_turnover.
+  std::map<Step, StepMark> step_marks;   ///< Every patch calls keep_step or end_run in these steps.
   bool has_disk_faults = false;          ///< See inject_disk_faults.
   bool has_paused_stop = false;          ///< See run_paused_stop.
   bool has_lost_records = false;         ///< See run_record_loss. With a resume, it follows that.
@@ -31,6 +33,8 @@ struct FaultScenario {
 [[nodiscard]] FaultScenario generate_paused_stop_scenario(std::uint64_t seed);
 /// A scenario of generate_fault_scenario on at least 8 nodes, with the faults of run_record_loss instead of its own.
 [[nodiscard]] FaultScenario generate_lost_records_scenario(std::uint64_t seed);
+/// A scenario of another kind, whose commits are further apart, and whose application keeps some steps and ends early.
+[[nodiscard]] FaultScenario generate_marked_steps_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.

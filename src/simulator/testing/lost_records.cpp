@@ -108,7 +108,7 @@ class RecordLoss {
     }
   }
 
-  [[nodiscard]] Step get_final_step() const { return cluster_.get_options().node.control.settings.final_step; }
+  [[nodiscard]] Step get_final_step() const { return cluster_.get_final_step(); }
   [[nodiscard]] bool has_continued() const {
     return cluster_.get_acknowledged_step() > loss_step_ || cluster_.get_acknowledged_step() == get_final_step();
   }

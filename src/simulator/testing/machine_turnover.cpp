@@ -166,9 +166,7 @@ class MachineTurnover {
   /// A minority of the voters, so that no operator is needed.
   [[nodiscard]] std::size_t count_tolerated_losses() const { return list_voter_machines(active_).size() >= 5 ? 2 : 1; }
 
-  [[nodiscard]] bool is_finished() const {
-    return cluster_.get_acknowledged_step() == cluster_.get_options().node.control.settings.final_step;
-  }
+  [[nodiscard]] bool is_finished() const { return cluster_.get_acknowledged_step() == cluster_.get_final_step(); }
 
   [[nodiscard]] bool is_seed(const Machine& machine) const {
     return std::ranges::count(cluster_.get_options().node.control.join_addresses, machine.get_address()) > 0;

@@ -105,7 +105,7 @@ class PausedStop {
     wait_until([&] { return test_all_nodes(is_logged); }, "a consumer is not logged");
   }
 
-  [[nodiscard]] Step get_final_step() { return cluster_.get_options().node.control.settings.final_step; }
+  [[nodiscard]] Step get_final_step() { return cluster_.get_final_step(); }
 
   /// Leaves 1 or 2 nodes, or a minority of the voters. Returns false if the run has finished first.
   bool pause_run() {

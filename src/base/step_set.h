@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
 
 namespace nudge {
@@ -41,6 +42,7 @@ class StepSet {
   friend void to_json(nlohmann::json& json, const StepSet& set);
   /// Throws Error or nlohmann::json::exception.
   friend void from_json(const nlohmann::json& json, StepSet& set);
+  NUDGE_FIELDS(ranges_)
 
  private:
   struct StridedRange {
@@ -48,6 +50,7 @@ class StepSet {
     std::uint64_t last = 0;
     std::uint64_t stride = 1;
     friend bool operator==(const StridedRange&, const StridedRange&) = default;
+    NUDGE_FIELDS(first, last, stride)
   };
 
   std::vector<StridedRange> ranges_;  ///< Ascending and disjoint.

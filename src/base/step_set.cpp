@@ -1,4 +1,4 @@
-#include "storage/step_set.h"
+#include "base/step_set.h"
 
 #include <fmt/ranges.h>
 
