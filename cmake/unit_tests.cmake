@@ -98,3 +98,5 @@ target_link_libraries(localized_application PRIVATE nudge)
 
 add_executable(changing_application tests/changing_application.cpp)
 target_link_libraries(changing_application PRIVATE nudge)
+add_executable(import_application tests/import_application.cpp)
+target_link_libraries(import_application PRIVATE nudge)

@@ -106,7 +106,8 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [reading-results](reading-results.md): time series and parts of steps.
 - [results-on-demand](results-on-demand.md): `--set`, recomputed steps and NetCDF.
 - [reading-large-steps](reading-large-steps.md): parallel and sharded reads.
-- [time-control-and-import](time-control-and-import.md): a design, not built, for `end_run`, `keep_step` and import.
+- [time-control](time-control.md): `keep_step` and `end_run` as reductions that split a commit.
+- [import](import.md): initial states from plotfiles and arrays, through the setup steps.
 - [cluster-report](cluster-report.md): one report although nodes die.
 - [observability](observability.md): collecting data for the dashboard and traces.
 - [dashboard-under-faults](dashboard-under-faults.md): a dashboard that stays true during failures.

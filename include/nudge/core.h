@@ -234,6 +234,9 @@ class Application {
   /// Must increase strictly with `index`.
   [[nodiscard]] virtual PatchId get_initial_patch_id(std::uint64_t index) const = 0;
   virtual void initialize_patch(PatchEditor& patch) const = 0;
+  /// For an initial state that is read from files. Returns text that changes if they do, or nothing if the steps after
+  /// `step` need none of them. Throws Error if they are unusable. A node whose text differs from the run's is refused.
+  [[nodiscard]] virtual std::string check_initial_data(Step /*step*/) const { return {}; }
   /// For --from. Gets the get_configuration of the source, and throws Error if its state is unusable.
   [[nodiscard]] virtual Continuation plan_continuation(
       const std::map<std::string, std::string>& /*former_configuration*/) const {

@@ -140,6 +140,10 @@ class SimulationBase : public Application {
 
   /// Writes the persistent fields of a whole patch, which start as zero.
   void set_initializer(KernelFunction initializer);
+  /// Takes the initial values and levels from a file, after the initializer. Steps 1 to max_level then only refine.
+  void set_import(ImportOptions options);
+  /// Calls set_import if `input` has the key "import.path". run_main does this for a program with an input file.
+  void read_import_options(Parameters& input);
   /// Creates the first particles of `species` in each patch. It may read the initial fields, without ghost cells.
   template <typename Type>
   void set_particle_initializer(Species<Type> species, const ParticleFunction& initializer) {
@@ -212,6 +216,7 @@ class SimulationBase : public Application {
   [[nodiscard]] std::uint64_t get_initial_patch_count() const override;
   [[nodiscard]] PatchId get_initial_patch_id(std::uint64_t index) const override;
   void initialize_patch(PatchEditor& patch) const override;
+  [[nodiscard]] std::string check_initial_data(Step step) const override;
   [[nodiscard]] Continuation plan_continuation(
       const std::map<std::string, std::string>& former_configuration) const override;
   [[nodiscard]] TilePosition get_tile_grid() const override;

@@ -3,9 +3,12 @@
 
 #include <array>
 #include <cstdint>
+#include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "nudge/core.h"
@@ -62,6 +65,15 @@ struct MeshOptions {
   Index patch_shape{};                                 ///< Cells per patch along each axis. Even, or 0 for patch_cells.
   std::array<bool, 3> refined_axes{true, true, true};  ///< The axes along which a refinement halves a patch.
   std::vector<Connection> connections;
+};
+
+/// A file with the initial state. See docs/guide/import.md.
+struct ImportOptions {
+  std::filesystem::path path;  ///< The directory of an AMReX plotfile, or a NetCDF or HDF5 file.
+  /// By persistent field or scalar: the variables of its components, separated by commas. The initializer sets those
+  /// with an empty name. By default the fields and the scalar "time" have the names that `export` gives them.
+  std::map<std::string, std::string> variables;
+  std::string selection;  ///< Indices of the dimensions of a NetCDF or HDF5 file, such as "t=-1, x=2:-2".
 };
 
 /// How a coarse cell is divided into fine ghost cells or children. All three conserve the cell's average.

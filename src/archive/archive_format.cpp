@@ -19,7 +19,7 @@ constexpr std::uint32_t kManifestVersion = 2;
 constexpr std::array kArchivedVariablePrefixes{
     kSettingVariablePrefix,   kPruneVariablePrefix,       kRetentionVariable,         kOriginVariable,
     kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable, kCampaignVariable,
-    kEndRunVariable};
+    kEndRunVariable,          "application/initial_data"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 

@@ -121,6 +121,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
                                                 : open_source_run(options.source, options.workload, create_application);
   const Workload workload = load_workload(options.workload, 1, create_application);
   check_outputs(options, workload, source.get());
+  if (!source) std::ignore = workload.application->check_initial_data({});
   print_application_warnings(workload);
 
   retain_freed_memory();

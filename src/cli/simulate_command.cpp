@@ -299,6 +299,7 @@ void check_options(const SimulateOptions& options, Step final_step) {
 ExitCode execute_simulate(const SimulateOptions& options, const ApplicationFactory& create_application) {
   redirect_application_output();
   const Workload workload = load_workload(options.run.workload, options.run.node_count, create_application);
+  std::ignore = workload.application->check_initial_data({});
   print_application_warnings(workload);
   check_options(options, workload.final_step);
   SimulationOptions simulation = build_simulation_options(options, workload);

@@ -12,15 +12,10 @@ namespace {
 
 /// Any other entry of the mesh library determines the patches' ids, shapes, links or coordinates.
 bool is_changeable_entry(const std::string& key) {
-  constexpr std::array kPrefixes{"amr.field.",
-                                 "amr.particles.",
-                                 "amr.scalar.",
-                                 "amr.reduction.",
-                                 "amr.cache_block.",
-                                 "amr.regrid_interval",
-                                 "amr.refinement_buffer",
-                                 "amr.refine_initial_state",
-                                 "amr.descriptor_version"};
+  constexpr std::array kPrefixes{
+      "amr.field.",       "amr.particles.",        "amr.scalar.",           "amr.reduction.",
+      "amr.cache_block.", "amr.regrid_interval",   "amr.refinement_buffer", "amr.refine_initial_state",
+      "amr.import",       "amr.descriptor_version"};
   return !key.starts_with("amr.") ||
          std::ranges::any_of(kPrefixes, [&](const char* prefix) { return key.starts_with(prefix); });
 }

@@ -64,7 +64,10 @@ class FieldData final : public PatchData {
     }
   }
 
-  void initialize_patch(const EditedPatch& patch) const override { run_initializer(patch.stage, patch.blocks); }
+  void initialize_patch(const EditedPatch& patch) const override {
+    run_initializer(patch.stage, patch.blocks);
+    if (program_.initial_data) program_.initial_data->read_patch(patch.stage, patch.blocks);
+  }
 
   void split_parent(const EditedPatch& parent, const EditedPatch& child) const override {
     if (parent.stage.is_setup_step()) return;

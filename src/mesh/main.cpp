@@ -27,8 +27,9 @@ int mesh::detail::run_simulation_main(int argc, char** argv, const SimulationFac
   return run_main(argc, argv, [&](const ApplicationOptions& options) {
     Parameters parameters(options.workload_path);
     const std::shared_ptr<SimulationBase> simulation = create_simulation(parameters);
-    parameters.refuse_unknown_keys();
     for (const auto& [key, value] : parameters.get_used_values()) simulation->add_configuration("input." + key, value);
+    simulation->read_import_options(parameters);
+    parameters.refuse_unknown_keys();
     return check_program(simulation);
   });
 }

@@ -34,6 +34,10 @@ void reserve_field_blocks(Program& program) {
 
 void compile_operations(Program& program) {
   if (program.operations.empty()) throw Error("the simulation has no kernel; call add_kernel");
+  if (program.initial_data) {
+    program.initial_data->check_program();
+    if (!program.initializer) program.initializer = [](Region& /*region*/) {};
+  }
   if (!program.initializer) throw Error("the simulation has no initializer; call set_initializer");
   check_variable_names(program.fields);
   program.stage_fields.inherit_options(program);
@@ -115,7 +119,7 @@ BlockId Program::reserve_block(const std::string& name) {
 }
 
 std::uint64_t Program::count_setup_steps() const {
-  return criterion && topology.get_options().refine_initial_state ? topology.get_options().max_level : 0;
+  return criterion && refines_initial_state() ? topology.get_options().max_level : 0;
 }
 
 RegridSchedule Program::get_regrid_schedule() const {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "mesh/initial_data.h"
 #include "mesh/operation.h"
 #include "mesh/patch_data.h"
 #include "mesh/reductions.h"
@@ -74,6 +75,9 @@ struct Program {
     return static_cast<BlockId>(1 + fields.size() + slot);
   }
   [[nodiscard]] bool is_adaptive() const { return criterion && topology.get_options().max_level > 0; }
+  [[nodiscard]] bool refines_initial_state() const {
+    return topology.get_options().refine_initial_state || initial_data;
+  }
   /// The number of steps that only refine the initial state.
   [[nodiscard]] std::uint64_t count_setup_steps() const;
   [[nodiscard]] RegridSchedule get_regrid_schedule() const;
@@ -89,6 +93,7 @@ struct Program {
   std::vector<std::unique_ptr<Operation>> operations;
   std::map<std::string, std::string> configuration;
   KernelFunction initializer;
+  std::unique_ptr<InitialData> initial_data;  ///< Null without set_import.
   KernelFunction regrid_hook;
   RefinementCriterion criterion;
   std::vector<Field> criterion_halo_fields;

@@ -197,7 +197,12 @@ class AgreementOperation final : public Operation {
     if (evaluates_criterion(stage, round)) {
       const TaskRegion region(stage, *this, task, get_whole_patch(stage),
                               get_exchange(stage).receive_halos(task, scope.loop_depth));
-      plan.change = plan.tag = stage.program.criterion(region);
+      if (const InitialData* data = stage.program.initial_data.get(); data != nullptr && stage.is_setup_step()) {
+        plan.tag = data->has_finer_cells(stage.get_location()) ? Refinement::kRefine : Refinement::kKeep;
+      } else {
+        plan.tag = stage.program.criterion(region);
+      }
+      plan.change = plan.tag;
       plan.link_changes.fill(Refinement::kKeep);
     }
     if (round >= kFirstBufferRound) {

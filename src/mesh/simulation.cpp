@@ -163,7 +163,8 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
   }
   configuration["amr.max_level"] = fmt::to_string(options.max_level);
   configuration["amr.regrid_interval"] = fmt::to_string(options.regrid_interval);
-  configuration["amr.refine_initial_state"] = fmt::to_string(options.refine_initial_state);
+  configuration["amr.refine_initial_state"] = fmt::to_string(program.refines_initial_state());
+  if (program.initial_data) configuration["amr.import"] = program.initial_data->describe_options();
   configuration["amr.boundaries"] = join_axes(topology, boundaries);
   configuration["amr.lower"] = join_axes(topology, options.lower);
   configuration["amr.upper"] = join_axes(topology, options.upper);
@@ -178,6 +179,12 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
     configuration[fmt::format("amr.cache_block.{}.name", block)] = name;
   add_regrid_allowances(program, configuration);
   return configuration;
+}
+
+std::string SimulationBase::check_initial_data(Step step) const {
+  const Program& program = get_compiled_program();
+  const bool is_needed = program.initial_data && (step == Step{} || step.value < program.count_setup_steps());
+  return is_needed ? program.initial_data->get_fingerprint() : std::string();
 }
 
 std::uint64_t SimulationBase::get_step_count() const { return program_->topology.get_options().step_count; }

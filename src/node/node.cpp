@@ -14,6 +14,7 @@
 #include "node/invocation_settings.h"
 #include "node/node_storage.h"
 #include "recovery/deadlock_detector.h"
+#include "recovery/initial_data_check.h"
 #include "recovery/recomputation_verifier.h"
 #include "recovery/recovery_coordinator.h"
 
@@ -31,12 +32,13 @@ void record_input_files(Variables files, Disk* archive, ReplicatedState& state) 
 }
 
 ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Disk* archive,
-                             const CheckpointTracker& checkpoints) {
-  options.begin_invocation = [&checkpoints, archive, default_final_step, request = options.settings_request,
-                              files = options.input_file_variables](const RunSettings& former_settings,
-                                                                    ReplicatedState& state) {
+                             const Application& application, const CheckpointTracker& checkpoints) {
+  options.begin_invocation = [&application, &checkpoints, archive, default_final_step,
+                              request = options.settings_request, files = options.input_file_variables](
+                                 const RunSettings& former_settings, ReplicatedState& state) {
     resolve_invocation_settings(request, default_final_step, former_settings, state);
     if (!state.variables.contains(kInputFileVariablePrefix)) record_input_files(files, archive, state);
+    record_initial_data(application, state.committed_step, state.variables);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);
     assign_campaign(archive, state);
@@ -76,7 +78,7 @@ class Node::Components final : public ControlObserver {
                          }}),
         control(create_control_plane(
             platform, messenger,
-            add_callbacks(options.control, options.default_final_step, platform.archive, checkpoints))),
+            add_callbacks(options.control, options.default_final_step, platform.archive, application, checkpoints))),
         health(platform, messenger, *control,
                {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
                 .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),
@@ -135,6 +137,9 @@ class Node::Components final : public ControlObserver {
     view = new_view;
     messenger.begin_epoch(view->get_epoch(), [this] {
       const ViewPointer engine_view = checkpoints.rebase_view(view);
+      if (const auto error =
+              find_initial_data_error(context.application, engine_view->get_base_step(), control->get_variables()))
+        engine.fail_run(*error);
       const SafePoint safe_point = engine.get_core().enter_safe_point();
       health.on_view(view);
       verifier.on_view();

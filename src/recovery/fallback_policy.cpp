@@ -1,5 +1,6 @@
 #include "recovery/fallback_policy.h"
 
+#include "recovery/initial_data_check.h"
 #include "recovery/recomputation.h"
 
 namespace nudge {
@@ -144,6 +145,14 @@ void FallbackPolicy::complete_source(CommitRecord source, Step step) {
 }
 
 void FallbackPolicy::propose_rewind(CommitRecord source) {
+  const auto error = find_initial_data_error(context_.application, source.step, context_.control.get_variables());
+  if (error && !plan_.commits.empty()) {
+    return context_.control.report_pause(
+        context_.messenger.get_epoch(), kFallbackPauseSource,
+        fmt::format("records are lost, and computing them again from step {} needs the imported file: {}. The run "
+                    "continues when a node with the records joins, or when it is resumed with that file.",
+                    source.step, *error));
+  }
   RecoveryPoint point{std::move(source)};
   if (!plan_.commits.empty()) {
     point.recomputation = plan_;

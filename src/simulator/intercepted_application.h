@@ -42,6 +42,7 @@ class InterceptedApplication final : public Application {
     return inner_.get_tile_patches(position);
   }
   void initialize_patch(PatchEditor& patch) const override { inner_.initialize_patch(patch); }
+  [[nodiscard]] std::string check_initial_data(Step step) const override { return inner_.check_initial_data(step); }
   void build_stage(const StageInfo& stage, StageBuilder& builder) const override { inner_.build_stage(stage, builder); }
   void run_task(TaskContext& task) const override { interceptor_(inner_, task); }
   void finish_stage(StageOutcome& outcome) const override { stage_interceptor_(inner_, outcome); }

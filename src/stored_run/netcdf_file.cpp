@@ -1,43 +1,20 @@
 #include "stored_run/netcdf_file.h"
 
-#include <dlfcn.h>
-
 #include "base/check.h"
+#include "importing/netcdf_library.h"
 
 namespace nudge {
 namespace {
 
-constexpr const char* kNetcdfLibraryName = "libnetcdf.so";
-
-// The constants and signatures of the library's C interface.
+// The constants of the library's C interface.
 constexpr int kNetcdf4Format = 0x1000;
 constexpr int kNetcdfNoFill = 0x100;
 constexpr int kNetcdfDouble = 6;
 constexpr int kNetcdfChunked = 0;
 
-void* load_netcdf_library() {
-  static void* const library = [] {
-    void* const handle = dlopen(kNetcdfLibraryName, RTLD_NOW | RTLD_LOCAL);
-    if (handle != nullptr) return handle;
-    throw_error(
-        "--format netcdf needs the NetCDF library: {}. Install libnetcdf-dev, or add its directory to "
-        "LD_LIBRARY_PATH",
-        dlerror());
-  }();
-  return library;
-}
-
-/// The types of `arguments` must be those of the function's parameters.
-template <typename Result = int, typename... Arguments>
-Result call_netcdf(const char* function_name, Arguments... arguments) {
-  void* const function = dlsym(load_netcdf_library(), function_name);
-  if (function == nullptr) throw_error("{} has no function {}", kNetcdfLibraryName, function_name);
-  return reinterpret_cast<Result (*)(Arguments...)>(function)(arguments...);
-}
-
 }  // namespace
 
-void check_netcdf_library() { load_netcdf_library(); }
+void check_netcdf_library() { std::ignore = find_netcdf_function("nc_create"); }
 
 NetcdfFile::NetcdfFile(const std::filesystem::path& path) : path_(path), output_(path) {
   // The library takes some relative paths for URLs.

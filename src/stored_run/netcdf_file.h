@@ -1,4 +1,4 @@
-// Writes a NetCDF-4 file. The library is loaded on first use, so that programs which write none do not depend on it.
+// Writes a NetCDF-4 file.
 #pragma once
 
 #include <filesystem>

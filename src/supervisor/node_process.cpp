@@ -26,6 +26,7 @@
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "platform/process_tuning.h"
+#include "recovery/initial_data_check.h"
 #include "stored_run/archive_directory.h"
 #include "stored_run/source_options.h"
 #include "stored_run/start_inspection.h"
@@ -424,6 +425,8 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   // Hashed once: a later incarnation still computes with what this process has loaded.
   NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
   start.sources.has_matching_archive = survey.archived_identity == identity.run;
+  // Reads the headers of an imported file now, and not while the node has to send heartbeats.
+  std::ignore = find_initial_data_error(*workload.application, {}, {});
   const auto timeline = std::make_shared<TimelineRecorder>();
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {

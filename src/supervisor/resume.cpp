@@ -50,7 +50,10 @@ Workload load_or_resume_workload(const std::filesystem::path& directory, RunOpti
   print_application_warnings(workload);
   run.workload.scale = workload.scale;
   if (!StoredCluster({directory}).has_run()) check_no_segments(directory);
-  if (!stored) return workload;
+  if (!stored) {
+    if (run.source.directories.empty()) std::ignore = workload.application->check_initial_data({});
+    return workload;
+  }
   const std::string difference =
       describe_identity_difference(*stored, build_run_identity(*workload.application, workload.scale));
   if (!difference.empty()) throw_error("cannot resume the stored run: {}. {}", difference, kContinuationAdvice);

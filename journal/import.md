@@ -1,0 +1,23 @@
+# Importing another code's data
+
+**Problem.** A run that started from another code's data loaded the whole array on every node, and needed that file for every resume.
+
+| option | verdict |
+|---|---|
+| A subcommand converts the file into an archive, for `--from`. | All later reads are verified, but one host reads and writes everything once. |
+| The file is an `OriginSource`, as the source of `--from` is. | Designed first, and dropped. An origin needs the digest of all records before the run is founded, and each node would have to balance the whole tree. |
+| **The initializer reads its patch from the file, and the setup steps refine where the file has finer boxes.** | Chosen. It was first rejected because step 0 has only root patches, but `refine_initial_state` already builds a balanced tree level by level. It is in the mesh library, on the core API. |
+
+**A changed file.** A patch that is initialized again after a failure must see the same data, but the run identity cannot depend on a file that may be deleted. So
+`Application::check_initial_data` returns a fingerprint only while the file is needed. The founder logs it, and each node compares it in every epoch that starts before the
+last setup step. Hashing the whole file would make every node read all of it. The fingerprint has the headers of a plotfile, with the extremes of each box, or 16 samples of
+another file. Within a process, each read also compares the modification time. A change that keeps all samples, made between two processes' first reads, is not noticed.
+
+**Cells beyond the boxes** repeat the coarse value. The library's prolongation needs the neighbors' ghost cells, which setup steps do not exchange, and limiting each component
+alone could leave an inadmissible state.
+
+**One library.** The NetCDF library reads HDF5 files too, so the HDF5 library is not loaded directly. It refuses a truncated HDF5 file, but reads the missing part of a classic
+file as zeros, without an error. So the reader computes the least size of such a file from its header. The test removes one byte.
+
+**Tried with** plotfiles that AMReX 27.01 wrote on 1 to 3 ranks (doubles, big-endian floats, no FAB headers, 3D with a ratio of 4, boxes of 6 cells on patches of 8), and an output
+file of BOUT++'s blob2d. They are in `tests/import_samples`.

@@ -1,0 +1,264 @@
+// Gives a mesh program its initial fields and levels from a file. See journal/import.md.
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/check.h"
+#include "importing/array_file.h"
+#include "mesh/patch_stage.h"
+#include "mesh/plotfile_names.h"
+
+namespace nudge::mesh {
+namespace {
+
+/// The solvers add these. They start at zero.
+bool is_guess_field(const FieldSpec& field) { return field.name.starts_with("guess_correction_"); }
+
+/// A file whose variables and levels are matched to those of a program.
+class MatchedFile {
+ public:
+  MatchedFile(const Program& program, const ImportOptions& options) : program_(program) {
+    const MeshOptions& mesh = program.topology.get_options();
+    const ImportedDomain domain{program.topology.get_dimension_count(), get_level_shape(0), mesh.lower, mesh.upper};
+    std::error_code error;
+    const bool is_plotfile = std::filesystem::is_directory(options.path, error);
+    if (is_plotfile && !options.selection.empty()) throw Error("a selection is only for NetCDF and HDF5 files");
+    file_ =
+        is_plotfile ? open_plotfile(options.path, domain) : open_netcdf_arrays(options.path, domain, options.selection);
+    file_->check_completeness();
+    match_levels();
+    match_fields(options.variables);
+    match_scalars(options.variables);
+    fingerprint_ = file_->compute_fingerprint();
+  }
+
+  [[nodiscard]] const std::string& get_fingerprint() const { return fingerprint_; }
+
+  [[nodiscard]] bool has_finer_cells(const PatchLocation& location) const {
+    for (std::size_t index = 0; index < levels_.size(); ++index) {
+      if (levels_[index] > location.level && file_->has_cells(index, get_cells(location, levels_[index]))) return true;
+    }
+    return false;
+  }
+
+  void read_patch(PatchStage& stage, PatchEditor& patch) const {
+    const PatchLocation& location = stage.get_location();
+    for (const auto& [index, value] : scalars_) stage.descriptor.scalars[index] = value;
+    const Box cells = get_cells(location, location.level);
+    std::vector<OutputView> outputs;
+    for (const auto& [field, component] : components_) {
+      const auto values = view_as<double>(patch.write_block(get_current_block(field)));
+      outputs.push_back(make_view(&values[component * cells.count_indices()], cells));
+    }
+    // A finer level replaces the values of a coarser one where it has cells.
+    for (std::size_t index = 0; index < levels_.size() && levels_[index] <= location.level; ++index) {
+      if (levels_[index] == location.level) return file_->read_values(index, cells, variables_, outputs);
+      repeat_coarse_values(index, location, outputs);
+    }
+  }
+
+ private:
+  [[nodiscard]] Index get_level_shape(int level) const {
+    Index shape{1, 1, 1};
+    for (int axis = 0; axis < program_.topology.get_dimension_count(); ++axis)
+      shape[axis] = program_.topology.count_patches(level, axis) * program_.topology.get_cell_box().upper[axis];
+    return shape;
+  }
+
+  /// The cells of `level` that the patch at `location` touches.
+  [[nodiscard]] Box get_cells(const PatchLocation& location, int level) const {
+    Box cells{{}, {1, 1, 1}};
+    for (int axis = 0; axis < program_.topology.get_dimension_count(); ++axis) {
+      const int shift = (level - location.level) * program_.topology.get_level_shifts()[axis];
+      const int lower = location.position[axis] * program_.topology.get_cell_box().upper[axis];
+      const int upper = lower + program_.topology.get_cell_box().upper[axis];
+      cells.lower[axis] = shift >= 0 ? lower << shift : lower >> -shift;
+      cells.upper[axis] = shift >= 0 ? upper << shift : ((upper - 1) >> -shift) + 1;
+    }
+    return cells;
+  }
+
+  /// Gives each cell of the patch the value of the cell of the file's level `index` in which it lies, if there is one.
+  void repeat_coarse_values(std::size_t index, const PatchLocation& location,
+                            std::span<const OutputView> outputs) const {
+    const Box cells = get_cells(location, location.level);
+    const Box coarse_cells = get_cells(location, levels_[index]);
+    if (!file_->has_cells(index, coarse_cells)) return;
+    const Index& level_shifts = program_.topology.get_level_shifts();
+    const auto visit_cells = [&](const auto& function) {
+      cells.for_each_index([&](const Index& cell) {
+        Index coarse_cell = cell;
+        for (int axis = 0; axis < 3; ++axis)
+          coarse_cell[axis] >>= (location.level - levels_[index]) * level_shifts[axis];
+        function(cell, coarse_cell);
+      });
+    };
+    std::vector<double> values(outputs.size() * coarse_cells.count_indices());
+    std::vector<OutputView> coarse_views;
+    for (const OutputView& output : outputs) {
+      const OutputView& view = coarse_views.emplace_back(
+          make_view(&values[coarse_views.size() * coarse_cells.count_indices()], coarse_cells));
+      // For the cells that this level lacks. The values are those of coarser levels, so they are equal within a cell.
+      visit_cells(
+          [&](const Index& cell, const Index& coarse) { *view.get_address(coarse) = *output.get_address(cell); });
+    }
+    file_->read_values(index, coarse_cells, variables_, coarse_views);
+    for (std::size_t slot = 0; slot < outputs.size(); ++slot) {
+      visit_cells([&](const Index& cell, const Index& coarse) {
+        *outputs[slot].get_address(cell) = *coarse_views[slot].get_address(coarse);
+      });
+    }
+  }
+
+  void match_levels() {
+    const int dimension_count = program_.topology.get_dimension_count();
+    const int max_level = program_.is_adaptive() ? program_.topology.get_options().max_level : 0;
+    int level = 0;
+    for (const Index& shape : file_->list_level_shapes()) {
+      while (level <= max_level && get_level_shape(level) != shape) ++level;
+      if (level > max_level) {
+        throw_error(
+            "its level {} has {} cells, as no level of the mesh has. The finest has {}: {}", levels_.size(),
+            format_shape(shape, dimension_count), format_shape(get_level_shape(max_level), dimension_count),
+            program_.criterion ? "check max_level and refined_axes" : "the program sets no refinement criterion");
+      }
+      levels_.push_back(level++);
+    }
+  }
+
+  void match_fields(const std::map<std::string, std::string>& variables) {
+    const std::vector<std::string> default_names = list_variable_names(program_.fields);
+    auto default_name = default_names.begin();
+    for (const Field field : program_.persistent_fields) {
+      const FieldSpec& spec = program_.fields[field.index];
+      std::vector<std::string> names(default_name, default_name + spec.component_count);
+      default_name += spec.component_count;
+      if (const auto entry = variables.find(spec.name); entry != variables.end()) {
+        if (entry->second.empty()) continue;
+        names = absl::StrSplit(entry->second, ',');
+      } else if (is_guess_field(spec)) {
+        continue;
+      }
+      try {
+        open_components(field, names);
+      } catch (const Error& error) {
+        throw_error(
+            "for the field '{0}', {1}. import.variables.{0} names the field's variables, and \"\" leaves it to the "
+            "initializer",
+            spec.name, error.what());
+      }
+    }
+  }
+
+  void open_components(Field field, const std::vector<std::string>& names) {
+    const FieldSpec& spec = program_.fields[field.index];
+    if (spec.face_axis) throw Error("values on faces cannot be imported");
+    if (std::ssize(names) != spec.component_count)
+      throw_error("{} variables are named, but it has {} components", names.size(), spec.component_count);
+    for (int component = 0; component < spec.component_count; ++component) {
+      const std::string name(absl::StripAsciiWhitespace(names[component]));
+      if (name.empty()) continue;
+      variables_.push_back(file_->open_variable(name));
+      components_.emplace_back(field, component);
+    }
+  }
+
+  void match_scalars(const std::map<std::string, std::string>& variables) {
+    for (std::size_t index = 0; index < program_.scalars.size(); ++index) {
+      const std::string& name = program_.scalars[index].name;
+      const auto entry = variables.find(name);
+      const bool is_named = entry != variables.end();
+      if (is_named ? entry->second.empty() : name != "time") continue;
+      if (const std::optional<double> value = file_->read_scalar(is_named ? entry->second : name)) {
+        scalars_.emplace_back(index, *value);
+      } else if (is_named) {
+        throw_error("for the scalar '{}', it has no variable '{}'", name, entry->second);
+      }
+    }
+  }
+
+  const Program& program_;
+  std::unique_ptr<ArrayFile> file_;
+  std::string fingerprint_;
+  std::vector<int> levels_;                        ///< By level of the file: that of the mesh.
+  std::vector<std::pair<Field, int>> components_;  ///< Those that are imported.
+  std::vector<int> variables_;                     ///< Of the file, for each of `components_`.
+  std::vector<std::pair<std::size_t, double>> scalars_;
+};
+
+/// Opens the file on first use, since a run needs it only for its first steps.
+class FileImport final : public InitialData {
+ public:
+  FileImport(const Program& program, ImportOptions options) : program_(program), options_(std::move(options)) {}
+
+  void check_program() const override {
+    for (const auto& [name, variables] : options_.variables) {
+      const auto is_imported_field = [&name = name](const FieldSpec& field) {
+        return field.name == name && field.lifetime == Lifetime::kPersistent;
+      };
+      if (std::ranges::none_of(program_.fields, is_imported_field) &&
+          std::ranges::count(program_.scalars, name, &ScalarSpec::name) == 0) {
+        throw_error("the import names variables for '{}', which is no persistent field and no scalar", name);
+      }
+    }
+  }
+  [[nodiscard]] std::string describe_options() const override {
+    return fmt::format("selection '{}', variables {}", options_.selection, options_.variables);
+  }
+  [[nodiscard]] std::string get_fingerprint() const override {
+    return use_file([](const MatchedFile& file) { return file.get_fingerprint(); });
+  }
+  [[nodiscard]] bool has_finer_cells(const PatchLocation& location) const override {
+    return use_file([&](const MatchedFile& file) { return file.has_finer_cells(location); });
+  }
+  void read_patch(PatchStage& stage, PatchEditor& patch) const override {
+    use_file([&](const MatchedFile& file) { file.read_patch(stage, patch); });
+  }
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function, const MatchedFile&> use_file(const Function& function) const try {
+    std::unique_lock lock(mutex_);
+    if (!file_) file_.emplace(program_, options_);
+    lock.unlock();
+    return function(*file_);
+  } catch (const Error& error) {
+    throw_error("cannot import {}: {}", options_.path.string(), error.what());
+  }
+
+  const Program& program_;
+  ImportOptions options_;
+  mutable std::mutex mutex_;
+  mutable std::optional<MatchedFile> file_;
+};
+
+}  // namespace
+
+std::string format_shape(const Index& shape, int dimension_count) {
+  return fmt::to_string(fmt::join(std::span(shape).first(dimension_count), " x "));
+}
+
+void SimulationBase::set_import(ImportOptions options) {
+  program_->check_changeable();
+  program_->initial_data = std::make_unique<FileImport>(*program_, std::move(options));
+}
+
+void SimulationBase::read_import_options(Parameters& input) {
+  if (input.get_used_values().contains("import.path")) return;  // The program has its own use for these keys.
+  ImportOptions options{.path = input.get_string("import.path", "")};
+  if (options.path.empty()) return;
+  options.selection = input.get_string("import.selection", "");
+  const auto read_variables = [&](const std::string& name) {
+    const std::string unset(1, '\0');
+    if (std::string value = input.get_string("import.variables." + name, unset); value != unset)
+      options.variables[name] = std::move(value);
+  };
+  for (const Field field : program_->persistent_fields) read_variables(program_->fields[field.index].name);
+  for (const ScalarSpec& scalar : program_->scalars) read_variables(scalar.name);
+  set_import(std::move(options));
+}
+
+}  // namespace nudge::mesh

@@ -1,0 +1,15 @@
+// The NetCDF library. It is loaded on first use, so that programs which use no such file do not depend on it.
+#pragma once
+
+namespace nudge {
+
+/// Throws Error if the library is not installed, or lacks the function.
+[[nodiscard]] void* find_netcdf_function(const char* function_name);
+
+/// The types of `arguments` must be those of the function's parameters. The library is not thread-safe.
+template <typename Result = int, typename... Arguments>
+Result call_netcdf(const char* function_name, Arguments... arguments) {
+  return reinterpret_cast<Result (*)(Arguments...)>(find_netcdf_function(function_name))(arguments...);
+}
+
+}  // namespace nudge

@@ -1,0 +1,31 @@
+// A file that gives a program its initial fields and levels. src/importing implements it.
+#pragma once
+
+#include <string>
+
+#include "mesh/numbering.h"
+#include "nudge/core.h"
+
+namespace nudge::mesh {
+
+struct PatchStage;
+
+/// The methods are thread-safe, and throw Error.
+class InitialData {
+ public:
+  virtual ~InitialData() = default;
+
+  // These two do not need the file.
+  virtual void check_program() const = 0;
+  /// What determines the initial state, apart from the file's content.
+  [[nodiscard]] virtual std::string describe_options() const = 0;
+
+  /// See Application::check_initial_data.
+  [[nodiscard]] virtual std::string get_fingerprint() const = 0;
+  /// True if a setup step has to refine the patch.
+  [[nodiscard]] virtual bool has_finer_cells(const PatchLocation& location) const = 0;
+  /// Replaces values that the initializer has set.
+  virtual void read_patch(PatchStage& stage, PatchEditor& patch) const = 0;
+};
+
+}  // namespace nudge::mesh

@@ -1,0 +1,24 @@
+#include "recovery/initial_data_check.h"
+
+namespace nudge {
+
+void record_initial_data(const Application& application, Step committed_step, Variables& variables) {
+  const std::string fingerprint = application.check_initial_data(committed_step);
+  if (fingerprint.empty()) return;
+  if (committed_step == Step{}) variables.erase(kInitialDataVariable);
+  variables.emplace(kInitialDataVariable, fingerprint);
+  if (const auto error = find_initial_data_error(application, committed_step, variables)) throw Error(*error);
+}
+
+std::optional<std::string> find_initial_data_error(const Application& application, Step step,
+                                                   const Variables& variables) try {
+  const std::string fingerprint = application.check_initial_data(step);
+  const auto recorded = variables.find(kInitialDataVariable);
+  if (fingerprint.empty() || recorded == variables.end() || recorded->second == fingerprint) return std::nullopt;
+  return fmt::format("the imported file has the fingerprint {}, but the run has started from one with {}", fingerprint,
+                     recorded->second);
+} catch (const Error& error) {
+  return error.what();
+}
+
+}  // namespace nudge
