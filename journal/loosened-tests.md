@@ -24,6 +24,7 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 | The task count of a line solve | It has one more task per line of patches. | Still an exact count. |
 | The manufactured solution of `edge` | It gained shear, and its waves vanish at the walls. | The limits are unchanged, and the shear terms are new. It no longer checks a wall value that varies along the toroidal axis. |
 | `RouteBatcherTest` | It also runs with an open reduction. | The former case is unchanged. |
+| `test_random_campaign` | A restored backup that has no key, no readable log and no segment of the others now gets a key before the resume. | Slightly weaker: `run` refuses such a directory by design, and this test does not assert that refusal. |
 | `MovesFewerLargePatchesOverASlowerLink` | 60 steps became 120, and later 240. | The comparison is as strict. With 60 steps neither link moves a patch, since moves are now estimated to cost more. At 120 the move was at break-even: its best estimated profit was -0.8 ms at a cost of 45 ms, so any change of the timing decided the test. Retrying at the step of the peak profit did not help. |
 | `FullArchiveLosesNoStep` | The archive shrank from 300 to 10 kB. | Right: compressed steps are smaller, and the test asserts that none fits. |
 | `LinkThatDelaysHeartbeats...` | It waits for the usual adaptation time instead of 90 s, and then measures 600 steps instead of 40. | The window starts earlier, but its length dilutes a slow start. The limit now applies to the first 40 steps too. |

@@ -50,6 +50,10 @@ def check_ring_programs(build_directory: Path) -> None:
         assert "the workload is invalid" in run_command(program, "reference", "invalid", expected_code=1).stderr
         error = run_command(program, "reference", "undeclared", expected_code=1).stderr
         assert "send_value" in error and "undeclared access" in error
+        marked = run_command(program, "run", "--set", "marks=on", "--commit-interval", 5, "--nodes", 3, "--data-dir",
+                             program.with_suffix(".marked"))
+        assert marked.stdout.splitlines() == [outputs[-1].splitlines()[step - 1] for step in (2, 5, 7)]
+        assert "unknown key mark;" in run_command(program, "reference", "--set", "mark=on", expected_code=1).stderr
     assert outputs[0] == outputs[1]
     assert len({line.split()[2] for line in outputs[0].splitlines()}) == 10
 

@@ -70,7 +70,11 @@ static void run_task(void* user_data, const nudge_stage* stage, uint32_t kernel,
   }
 }
 
+static int has_marks;
+
 static void finish_stage(void* user_data, const nudge_stage* stage, nudge_outcome* outcome) {
+  if (has_marks && stage->step == 2) nudge_keep_step(outcome);
+  if (has_marks && stage->step == 7) nudge_end_run(outcome);
   if (is_child(stage)) {
     nudge_retire_patch(outcome);
     return;
@@ -88,6 +92,8 @@ static void finish_stage(void* user_data, const nudge_stage* stage, nudge_outcom
 static void create_application(const nudge_options* options, nudge_setup* setup, nudge_application* application) {
   if (strcmp(options->workload_path, "invalid") == 0) nudge_raise_error("the workload is invalid");
   nudge_add_configuration(setup, "ring_size", "6");
+  const char* marks = nudge_find_override(options, "marks");
+  has_marks = marks != NULL && strcmp(marks, "on") == 0;
   nudge_set_kernel_name(setup, kSend, "send_value");
   static int planted_fault;
   *application =

@@ -8,6 +8,7 @@ module ring
   integer, parameter :: value_block = 0, scratch_block = 1, next_value_block = 2
   integer, parameter :: send_kernel = 0, gather_kernel = 1, update_kernel = 2, retire_kernel = 3
   integer, target :: planted_fault
+  logical :: has_marks
 
 contains
 
@@ -111,6 +112,8 @@ contains
     type(c_ptr) :: patch, child
     real(c_double) :: value
 
+    if (has_marks .and. stage%step == 2) call nudge_keep_step(outcome)
+    if (has_marks .and. stage%step == 7) call nudge_end_run(outcome)
     if (is_child(stage)) then
       call nudge_retire_patch(outcome)
       return
@@ -133,6 +136,7 @@ contains
     if (nudge_get_workload_path(options) == "invalid") call nudge_raise_error("the workload is invalid")
     if (nudge_get_workload_path(options) == "undeclared") application%user_data = c_loc(planted_fault)
     call nudge_add_configuration(setup, "ring_size", "6")
+    has_marks = nudge_get_override(options, "marks", "off") == "on"
     call nudge_set_kernel_name(setup, send_kernel, "send_value")
     application%step_count = 10
     application%initial_patch_count = ring_size
