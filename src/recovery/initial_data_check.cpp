@@ -2,7 +2,8 @@
 
 namespace nudge {
 
-void record_initial_data(const Application& application, Step committed_step, Variables& variables) {
+void record_initial_data(const Application& application, Step committed_step,
+                         std::map<std::string, std::string>& variables) {
   const std::string fingerprint = application.check_initial_data(committed_step);
   if (fingerprint.empty()) return;
   if (committed_step == Step{}) variables.erase(kInitialDataVariable);
@@ -11,7 +12,7 @@ void record_initial_data(const Application& application, Step committed_step, Va
 }
 
 std::optional<std::string> find_initial_data_error(const Application& application, Step step,
-                                                   const Variables& variables) try {
+                                                   const std::map<std::string, std::string>& variables) try {
   const std::string fingerprint = application.check_initial_data(step);
   const auto recorded = variables.find(kInitialDataVariable);
   if (fingerprint.empty() || recorded == variables.end() || recorded->second == fingerprint) return std::nullopt;

@@ -1,7 +1,9 @@
 // Ensures that all nodes read the same files for the initial state. See Application::check_initial_data.
 #pragma once
 
-#include "membership/control_plane.h"
+#include <optional>
+
+#include "base/check.h"
 #include "nudge/core.h"
 
 namespace nudge {
@@ -10,9 +12,10 @@ namespace nudge {
 inline constexpr const char* kInitialDataVariable = "application/initial_data";
 
 /// At the start of an invocation after `committed_step`. Throws Error if the files are needed and unusable.
-void record_initial_data(const Application& application, Step committed_step, Variables& variables);
+void record_initial_data(const Application& application, Step committed_step,
+                         std::map<std::string, std::string>& variables);
 /// Returns why this node cannot compute the steps after `step` as the run has, or nothing if it can.
 [[nodiscard]] std::optional<std::string> find_initial_data_error(const Application& application, Step step,
-                                                                 const Variables& variables);
+                                                                 const std::map<std::string, std::string>& variables);
 
 }  // namespace nudge
