@@ -3,14 +3,18 @@
 #include <cmath>
 
 #include "mesh/vector_loops.h"
-#include "solvers/krylov.h"
 
 namespace nudge::mesh {
 namespace {
 
-NUDGE_VECTOR_LOOPS void add_pairs(std::span<const double> values, double* __restrict sums) {
-  for (std::size_t i = 0; i < values.size() / 2; ++i) sums[i] += values[2 * i] + values[2 * i + 1];
-  if (values.size() % 2 == 1) sums[values.size() / 2] += values.back();
+/// Adds the cells of a row to their parents. The first row of those parents replaces their values.
+template <bool IsFirst>
+void add_to_parents(const double* values, std::ptrdiff_t count, bool has_pairs, double* __restrict sums) {
+  const std::ptrdiff_t pair_count = has_pairs ? count / 2 : 0;
+  for (std::ptrdiff_t i = 0; i < pair_count; ++i)
+    sums[i] = (IsFirst ? 0 : sums[i]) + (values[2 * i] + values[2 * i + 1]);
+  for (std::ptrdiff_t i = pair_count; i < count - pair_count; ++i)
+    sums[i] = (IsFirst ? 0 : sums[i]) + values[pair_count + i];
 }
 
 void coarsen_faces(const ConstArray& fine, int axis, const MutableArray& coarse, const MutableArray& resistances) {
@@ -63,14 +67,13 @@ std::size_t Conductances::count_values(const PatchGrid& grid, bool is_coarse) {
   return count;
 }
 
-void sum_children(const ConstArray& fine, const MutableArray& coarse) {
+[[gnu::flatten]] NUDGE_VECTOR_LOOPS void sum_children(const ConstArray& fine, const MutableArray& coarse) {
   const Index shifts = get_coarsening_shifts(fine.extents, coarse.extents);
-  const std::size_t row_size = fine.extents[0];
   for_each_row(fine.extents, [&](const Index& row) {
-    double* output = &coarse[{0, row[1] >> shifts[1], row[2] >> shifts[2]}];
-    if ((row[1] & shifts[1]) == 0 && (row[2] & shifts[2]) == 0) std::fill_n(output, coarse.extents[0], 0.0);
-    if (shifts[0] == 0) return add_multiple(1, {&fine[row], row_size}, output);
-    add_pairs({&fine[row], row_size}, output);
+    double* sums = &coarse[{0, row[1] >> shifts[1], row[2] >> shifts[2]}];
+    if ((row[1] & shifts[1]) == 0 && (row[2] & shifts[2]) == 0)
+      return add_to_parents<true>(&fine[row], fine.extents[0], shifts[0] == 1, sums);
+    add_to_parents<false>(&fine[row], fine.extents[0], shifts[0] == 1, sums);
   });
 }
 

@@ -35,6 +35,15 @@ NUDGE_VECTOR_LOOPS void replace_stored_values(double scale, double projection, s
     stored[index] = scale * (values[index] - projection * stored[index]);
 }
 
+/// As replace_stored_values, and then add_multiple of the result. One loop loads its three arrays in parallel.
+NUDGE_VECTOR_LOOPS void replace_and_add(double scale, double projection, std::span<const double> values,
+                                        double* __restrict stored, double factor, double* __restrict target) {
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    stored[index] = scale * (values[index] - projection * stored[index]);
+    target[index] += factor * stored[index];
+  }
+}
+
 }  // namespace
 
 NUDGE_VECTOR_LOOPS double compute_inner_product(std::span<const double> left, std::span<const double> right) {
@@ -76,6 +85,11 @@ std::span<const double> KrylovUpdate::apply_values(std::span<const double> value
     return values;
   }
   const std::size_t own_slot = step.stored_count - 1;
+  if (count_slots() == 1) {
+    replace_and_add(step.scale, projections.empty() ? 0 : projections.front(), values, &history[offset],
+                    sign * step.length, target);
+    return history.subspan(offset, values.size());
+  }
   for (std::size_t start = 0; start < values.size(); start += kStripValueCount) {
     const std::size_t count = std::min(kStripValueCount, values.size() - start);
     const auto get_strip = [&](std::size_t slot) { return history.subspan(slot * stride + offset + start, count); };

@@ -22,6 +22,20 @@ using Lanes [[gnu::vector_size(kLaneCount * sizeof(double))]] = double;
   std::memcpy(values, &lanes, sizeof(lanes));
 }
 
+/// Loads the even (`Parity` 0) or the odd elements of 2 * kLaneCount values, in the order that is cheapest to gather.
+template <int Parity>
+[[gnu::always_inline]] inline void load_alternate_lanes(const double* values, Lanes& lanes) {
+  Lanes lower, upper;
+  load_lanes(values, lower);
+  load_lanes(values + kLaneCount, upper);
+  lanes = __builtin_shufflevector(lower, upper, Parity, 4 + Parity, 2 + Parity, 6 + Parity);
+}
+/// The inverse of load_alternate_lanes.
+[[gnu::always_inline]] inline void store_alternate_lanes(const Lanes& even, const Lanes& odd, double* values) {
+  store_lanes(__builtin_shufflevector(even, odd, 0, 4, 2, 6), values);
+  store_lanes(__builtin_shufflevector(even, odd, 1, 5, 3, 7), values + kLaneCount);
+}
+
 /// Copies a square of kLaneCount rows, which are the given strides apart, and exchanges its rows and columns.
 [[gnu::always_inline]] inline void transpose_square(const double* input, std::ptrdiff_t input_stride, double* output,
                                                     std::ptrdiff_t output_stride) {

@@ -9,6 +9,13 @@ namespace nudge::mesh {
 /// coefficients that vary only along axis 0 cost almost no memory traffic.
 class Stencil {
  public:
+  struct RowHeader {
+    std::uint64_t offset = 0;  ///< Of its coefficients.
+    /// These cells have equal coefficients, which the loops keep in registers. Multiples of 2 * kLaneCount.
+    std::int32_t uniform_begin = 0;
+    std::int32_t uniform_end = 0;
+  };
+
   static void pack_stencil(const Conductances& conductances, ArrayPacker& packer);
   Stencil(const PatchGrid& grid, ArrayUnpacker& unpacker);
 
@@ -22,11 +29,15 @@ class Stencil {
   void prolong_values(const ConstArray& values, const MutableArray& fine) const;
 
  private:
+  /// Calls function(get_row) with the widest vectors. get_row(start) returns the coefficients of a row.
   template <typename Function>
-  void visit_rows(const ConstArray& values, Function&& function) const;
+  void visit_level(const ConstArray& values, const Function& function) const;
+  /// Calls function(row, start) for each row.
+  template <typename Function>
+  void visit_rows(const ConstArray& values, const Function& function) const;
 
   PatchGrid grid_;
-  std::span<const std::uint64_t> row_offsets_;
+  std::span<const RowHeader> row_headers_;
   std::span<const double> coefficients_;
 };
 
