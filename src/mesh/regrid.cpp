@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "mesh/admissible_cells.h"
+#include "mesh/cache_renewal.h"
 #include "mesh/field_data.h"
 #include "mesh/halo.h"
 #include "mesh/region.h"
@@ -261,6 +262,7 @@ class ContinuePatchOperation final : public ApplyPlanOperation {
 void add_regrid_operations(Program& program) {
   program.add_operation<CheckStateOperation>();
   add_agreement_operation(program);
+  add_cache_renewal(program);
   program.add_operation<PublishPlanOperation>();
   const auto& source = program.add_operation<RefinementSourceOperation>();
   const auto& shared_faces = program.add_operation<ShareFacesOperation>(source);

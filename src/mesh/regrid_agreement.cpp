@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mesh/cache_renewal.h"
 #include "mesh/flux_correction.h"
 #include "mesh/halo.h"
 #include "mesh/kernel_operation.h"
@@ -172,9 +173,16 @@ class AgreementOperation final : public Operation {
     return round == kDecideRefinement && stage.is_setup_step();
   }
 
+  /// True for the last round that can alter RegridPlan::change. Roots do not vote.
+  [[nodiscard]] static bool completes_change(const PatchStage& stage, int round) {
+    const int last_vote = kFirstVote + stage.program.topology.get_dimension_count() - 1;
+    return round == (stage.get_location().level > 0 ? last_vote : kDecideRefinement);
+  }
+
   void declare_round(const PatchStage& stage, StageBuilder& builder, int round) const {
     builder.add_task(round_task_, round, TaskKind::kCommunication).writes(plan_block_);
     if (stores_scalars(stage, round)) declare_scalars(stage, builder);
+    if (completes_change(stage, round)) declare_mesh_change(stage, builder);
     if (evaluates_criterion(stage, round)) {
       for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
       get_exchange(stage).declare_receives(builder);
@@ -214,6 +222,7 @@ class AgreementOperation final : public Operation {
     FlagRoute::get_incoming(stage, round).for_each_message([&](std::size_t link_index, PatchId peer, MessageTag tag) {
       apply_flag(stage, round, link_index, !task.receive(peer, tag).empty(), plan);
     });
+    if (completes_change(stage, round)) report_mesh_change(stage, task, plan.change);
     // A false flag is an empty message, which needs no allocation.
     if (plan.change != (round == kDecideRefinement ? Refinement::kRefine : Refinement::kCoarsen)) return;
     FlagRoute::get_outgoing(stage, round).for_each_message([&](std::size_t, PatchId peer, MessageTag tag) {

@@ -2,16 +2,14 @@
 
 #include <set>
 
+#include "mesh/cache_renewal.h"
+
 namespace nudge::mesh {
 namespace {
 
 /// The ends of this many lines are 8 KiB, below which a message's fixed cost exceeds that of its bytes.
 constexpr std::size_t kMinSliceLineCount = 128;
 constexpr int kMaxSliceCount = 64;
-
-std::uint64_t count_regrids(const PatchStage& stage) {
-  return (stage.step.value - 1) / stage.program.topology.get_options().regrid_interval;
-}
 
 std::span<const std::uint64_t> get_peers(const PatchStage& stage) {
   return std::span(stage.descriptor.operation_state).subspan(1);
@@ -77,9 +75,8 @@ int TreeDiscovery::finish_stage(PatchStage& stage, StageOutcome& outcome) const 
     return index;
   };
   if (state.empty()) {
-    const auto stored = view_as<std::uint64_t>(outcome.get_patch().read_block(neighbors_block_));
     const bool is_known =
-        !can_have_levels(stage.program) || (!stored.empty() && stored.front() == count_regrids(stage));
+        !can_have_levels(stage.program) || is_cache_valid(stage, outcome.get_patch().read_block(neighbors_block_));
     return is_known ? index + 1 : start_phase(kElectLeaders, {});
   }
   if (state.front() == kElectLeaders) {
@@ -195,7 +192,7 @@ void TreeDiscovery::store_neighbors(const PatchStage& stage, TaskContext& task,
                                     std::span<const std::uint64_t> neighbors) const {
   const auto stored = view_as<std::uint64_t>(
       task.resize_block(neighbors_block_, sizeof(std::uint64_t) + neighbors.size_bytes(), Lifetime::kPersistent));
-  stored.front() = count_regrids(stage);
+  stored.front() = get_cache_generation(stage.program, stage.step);
   std::ranges::copy(neighbors, stored.begin() + 1);
 }
 

@@ -1,4 +1,4 @@
-// Finds each patch's neighbors in the gather trees of its component, once after each regrid.
+// Finds each patch's neighbors in the gather trees of its component, once after each regrid that changes the mesh.
 //
 // Without refinement they follow from the roots. Otherwise a patch knows only its links, and a receiver must name its
 // senders, so:
@@ -59,7 +59,7 @@ class TreeDiscovery final : public Operation {
   std::shared_ptr<const RootPartition> partition_;
   TaskType task_type_ = 0;
   std::size_t max_tree_count_ = 1;
-  BlockId neighbors_block_ = 0;  ///< Persistent: the number of regrids before the discovery, and the TreeNeighbors.
+  BlockId neighbors_block_ = 0;  ///< Persistent: the get_cache_generation, and the TreeNeighbors.
   BlockId search_block_ = 0;     ///< On a leader: the sorted patches found, and those whose links it has not received.
 };
 
