@@ -15,13 +15,22 @@ inline constexpr int kLaneCount = 8;
 inline constexpr int kLaneCount = 4;
 #endif
 
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+#ifdef __x86_64__
+  // g++ assumes that __builtin_prefetch writes memory, and would load and check every view again in each row.
+  asm volatile("prefetcht1 %a0" : : "p"(address));
+#else
+  __builtin_prefetch(address, 0, 2);
+#endif
+}
+
 /// Memory that the code after a loop will access. The loop prefetches a part per row, so that it arrives meanwhile.
 struct PrefetchQueue {
   static constexpr int kSegmentBytes = 256;
 
   void prefetch_segments() {
     for (int count = 0; count < segments_per_row && next != end; ++count, ++next) {
-      for (int offset = 0; offset < kSegmentBytes; offset += 64) __builtin_prefetch(*next + offset, 0, 2);
+      for (int offset = 0; offset < kSegmentBytes; offset += 64) prefetch_line(*next + offset);
     }
   }
 
@@ -95,9 +104,10 @@ void run_unordered_loop(const Box& box, int kind, Function& function) {
   auto violations = static_cast<std::uint64_t>(loop_state.violations);
   std::uint64_t lane_violations[kLaneCount]{};
   const int vector_end = lower_i + (upper_i - lower_i) / kLaneCount * kLaneCount;
-  for (int k = lower_k; k < upper_k; ++k) {
+  PrefetchQueue queue = prefetch_queue;
+  for (int k = lower_k; k < upper_k && lower_i < vector_end; ++k) {
     for (int j = lower_j; j < upper_j; ++j) {
-      prefetch_queue.prefetch_segments();
+      queue.prefetch_segments();
       for (int i = lower_i; i < vector_end; i += kLaneCount) {
 #ifndef __clang__
 #pragma GCC ivdep
@@ -108,6 +118,9 @@ void run_unordered_loop(const Box& box, int kind, Function& function) {
         }
       }
     }
+  }
+  prefetch_queue = queue;
+  for (int k = lower_k; k < upper_k; ++k) {
     for (int i = vector_end; i < upper_i; ++i) {
 #ifndef __clang__
 #pragma GCC ivdep

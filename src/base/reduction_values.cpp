@@ -15,7 +15,7 @@ ReductionValues::ReductionValues(const std::vector<double>& values)
 
 ReductionValues::operator std::vector<double>() const {
   std::vector<double> values(size());
-  std::ranges::copy(get_bytes(), std::as_writable_bytes(std::span(values)).begin());
+  std::copy_n(bytes_.data(), bytes_.size(), std::as_writable_bytes(std::span(values)).data());
   return values;
 }
 

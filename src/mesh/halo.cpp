@@ -318,6 +318,9 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
   thread_local std::array<InputView, kMaxFieldCount> views;
   const Program& program = stage_.program;
   const std::span<const ReceivedHalo> halos = list_received_halos(task);
+  for (const ReceivedHalo& halo : halos) {
+    prefetch_start({halo.values, count_sent_values(specs_[all_fields_[halo.slot].index], *halo.link, halo.box)});
+  }
   thread_local std::vector<PaddedField> wall_fields, selected_fields;
   wall_fields.clear();
   selected_fields.clear();

@@ -87,7 +87,8 @@ Refinement RefinementBuffer::run_round(int round, TaskContext& task, Refinement 
       if (leads_away && can_reach(options, tagged, link.level, tagged.target_level)) message.push_back(tagged);
     }
     const ConstBytes bytes = as_bytes(std::span(message));
-    std::ranges::copy(bytes, task.send(link.id, get_channel(round).get_send_tag(link), bytes.size()).begin());
+    std::copy(bytes.begin(), bytes.end(),
+              task.send(link.id, get_channel(round).get_send_tag(link), bytes.size()).begin());
   }
   return change;
 }

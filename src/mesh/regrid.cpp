@@ -157,7 +157,8 @@ class CoarsenOperation final : public ApplyPlanOperation {
     ApplyPlanOperation::compile(program);
     send_task_ = program.add_task_type("send_to_parent", [this](const PatchStage& stage, TaskContext& task) {
       const std::vector<std::byte> bytes = encode_child_data(stage, task);
-      std::ranges::copy(bytes, task.send(get_id(stage, list_siblings(stage).front()), get_tag(), bytes.size()).begin());
+      std::copy_n(bytes.data(), bytes.size(),
+                  task.send(get_id(stage, list_siblings(stage).front()), get_tag(), bytes.size()).data());
     });
     assemble_task_ =
         program.add_task_type("assemble_parent", std::bind_front(&CoarsenOperation::assemble_parent, this));
@@ -216,7 +217,7 @@ class CoarsenOperation final : public ApplyPlanOperation {
       const ConstBytes message = task.receive(get_id(stage, sibling), get_tag());
       bytes.insert(bytes.end(), message.begin(), message.end());
     }
-    std::ranges::copy(bytes, task.resize_block(get_plan_block(), bytes.size(), Lifetime::kStep).begin());
+    std::copy_n(bytes.data(), bytes.size(), task.resize_block(get_plan_block(), bytes.size(), Lifetime::kStep).data());
   }
 
   void spawn_parent(const PatchStage& stage, StageOutcome& outcome) const {

@@ -3,10 +3,15 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "mesh/padded_array.h"
 #include "mesh/vector_loops.h"
+#include "nudge/mesh_loops.h"
 
 namespace nudge::mesh {
 namespace {
+
+/// How far a copy prefetches its source, since the processor stops at the end of a page. See journal/mesh-staging.md.
+constexpr int kPrefetchValueCount = 256;
 
 /// Copies each row as `ChunkCount` chunks, or as many as it needs if that is 0. The last two may overlap others.
 template <int ChunkSize, int ChunkCount>
@@ -27,6 +32,9 @@ template <int ChunkSize, int ChunkCount>
 #pragma GCC unroll 4
           for (std::ptrdiff_t i = 0; i < last; i += ChunkSize) copy_chunk(i);
         } else {
+          for (int i = 0; i < ChunkSize * ChunkCount; i += kCacheLineValueCount) {
+            detail::prefetch_line(input + i + kPrefetchValueCount);
+          }
           for (int chunk = 0; chunk + 2 < ChunkCount; ++chunk) copy_chunk(chunk * ChunkSize);
           if (ChunkCount > 1) copy_chunk(std::min<std::ptrdiff_t>((ChunkCount - 2) * ChunkSize, last));
         }
@@ -130,6 +138,11 @@ Box get_child_box(const FieldSpec& field, const PatchLocation& child, bool is_re
 InputView view_field(const FieldSpec& field, ConstBytes block) { return view_block(field, block); }
 
 OutputView view_field(const FieldSpec& field, MutableBytes block) { return view_block(field, block); }
+
+void prefetch_start(std::span<const double> values) {
+  const std::size_t value_count = std::min<std::size_t>(values.size(), kPrefetchValueCount);
+  for (std::size_t index = 0; index < value_count; index += kCacheLineValueCount) detail::prefetch_line(&values[index]);
+}
 
 void copy_array(const StridedPointer<const double>& source, const StridedPointer<double>& target,
                 const ArrayExtents& extents) {

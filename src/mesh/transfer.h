@@ -210,6 +210,8 @@ struct ArrayExtents {
   int component_count;
 };
 
+/// Starts loading the first of `values`, which copy_array cannot prefetch.
+void prefetch_start(std::span<const double> values);
 void copy_array(const StridedPointer<const double>& source, const StridedPointer<double>& target,
                 const ArrayExtents& extents);
 
