@@ -46,6 +46,16 @@ struct LoopState {
 };
 inline thread_local constinit LoopState loop_state;
 
+[[gnu::always_inline]] inline void add_violations(std::uint64_t violations) {
+  loop_state.violations = LoopFlags{static_cast<std::uint64_t>(loop_state.violations) | violations};
+}
+
+/// True if any source file of the program defines NUDGE_UNCHECKED_INDICES.
+inline constinit bool has_unchecked_views = false;
+#ifdef NUDGE_UNCHECKED_INDICES
+[[maybe_unused]] static const bool kHasUncheckedViews = has_unchecked_views = true;
+#endif
+
 /// Takes the speculative accesses to outputs that are invalid.
 inline thread_local constinit double* discarded_row = nullptr;
 
@@ -139,6 +149,7 @@ struct IndexLimits {
   IndexRanges excluded;                      ///< Only of an output: the cells of other tasks.
   OffsetSet invalid_offsets[kCellLoop + 1];  ///< By the kind of loop.
   const AccessRule* rule = nullptr;          ///< If null, only the included indices are valid.
+  std::uint64_t pointer_violations = 0;      ///< Nonzero if the view has only a part of its patch.
 };
 
 }  // namespace detail

@@ -24,19 +24,22 @@ inline constexpr int kLaneCount = 4;
 #endif
 }
 
-/// Memory that the code after a loop will access. The loop prefetches a part per row, so that it arrives meanwhile.
+/// Memory that the code after a flux loop will access. The loop prefetches it at an even rate, because the processor
+/// drops prefetches while its miss buffers are full.
 struct PrefetchQueue {
   static constexpr int kSegmentBytes = 256;
 
-  void prefetch_segments() {
-    for (int count = 0; count < segments_per_row && next != end; ++count, ++next) {
+  void prefetch_for_vector() {
+    for (credit_bytes += kLaneCount * bytes_per_face; credit_bytes > 0 && next < end; credit_bytes -= kSegmentBytes) {
       for (int offset = 0; offset < kSegmentBytes; offset += 64) prefetch_line(*next + offset);
+      ++next;
     }
   }
 
   const std::byte* const* next = nullptr;
   const std::byte* const* end = nullptr;
-  int segments_per_row = 0;
+  std::ptrdiff_t bytes_per_face = 0;
+  std::ptrdiff_t credit_bytes = 0;
 };
 inline thread_local constinit PrefetchQueue prefetch_queue;
 
@@ -96,7 +99,7 @@ void run_speculative_face_loop(const Box& box, int axis, const Index& patch_shap
 
 /// A speculative loop whose calls of `function` do not depend on each other. It visits whole vectors of each row, and
 /// then the remaining columns, so no row has a scalar epilogue.
-template <typename Function>
+template <bool Prefetches, typename Function>
 void run_unordered_loop(const Box& box, int kind, Function& function) {
   const auto [lower_i, lower_j, lower_k] = box.lower;
   const auto [upper_i, upper_j, upper_k] = box.upper;
@@ -107,8 +110,8 @@ void run_unordered_loop(const Box& box, int kind, Function& function) {
   PrefetchQueue queue = prefetch_queue;
   for (int k = lower_k; k < upper_k && lower_i < vector_end; ++k) {
     for (int j = lower_j; j < upper_j; ++j) {
-      queue.prefetch_segments();
       for (int i = lower_i; i < vector_end; i += kLaneCount) {
+        if constexpr (Prefetches) queue.prefetch_for_vector();
 #ifndef __clang__
 #pragma GCC ivdep
 #pragma GCC unroll 1
@@ -119,7 +122,7 @@ void run_unordered_loop(const Box& box, int kind, Function& function) {
       }
     }
   }
-  prefetch_queue = queue;
+  if constexpr (Prefetches) prefetch_queue = queue;
   for (int k = lower_k; k < upper_k; ++k) {
     for (int i = vector_end; i < upper_i; ++i) {
 #ifndef __clang__
@@ -151,16 +154,19 @@ void run_overlapping_loop(const Box& box, Function& function) {
   const auto [upper_i, upper_j, upper_k] = box.upper;
   auto violations = static_cast<std::uint64_t>(loop_state.violations);
   std::uint64_t lane_violations[kLaneCount]{};
-  for (int k = lower_k; k < upper_k; ++k) {
-    for (int j = lower_j; j < upper_j; ++j) {
-      for (int start = lower_i; start < upper_i; start += kLaneCount) {
-        const int i = start < upper_i - kLaneCount ? start : upper_i - kLaneCount;
+  // The whole vectors of all rows, and then the last ones, so that the addresses in the inner loop are affine.
+  int begin = lower_i, end = lower_i + (upper_i - lower_i) / kLaneCount * kLaneCount;
+  for (int done = lower_i; done < upper_i; done = end, begin = upper_i - kLaneCount, end = upper_i) {
+    for (int k = lower_k; k < upper_k; ++k) {
+      for (int j = lower_j; j < upper_j; ++j) {
+        for (int i = begin; i < end; i += kLaneCount) {
 #ifndef __clang__
 #pragma GCC ivdep
 #pragma GCC unroll 1
 #endif
-        for (int lane = 0; lane < kLaneCount; ++lane) {
-          lane_violations[lane] |= visit_index<true>(function, kCellLoop, i + lane, j, k, 0, PackedMargins);
+          for (int lane = 0; lane < kLaneCount; ++lane) {
+            lane_violations[lane] |= visit_index<true>(function, kCellLoop, i + lane, j, k, 0, PackedMargins);
+          }
         }
       }
     }

@@ -77,7 +77,7 @@ struct Scalar {
 /// range. Face i is the lower face of cell i. A view is valid until the function that obtained it returns.
 template <typename Value>
 struct ArrayView {
-  Value* origin = nullptr;      ///< Component 0 at index {0, 0, 0}.
+  Value* origin = nullptr;      ///< Component 0 at index {0, 0, 0}. Kernels call get_address instead.
   std::ptrdiff_t strides[3]{};  ///< In values; strides[0] is 1.
   std::ptrdiff_t component_stride = 0;
   int component_count = 0;
@@ -114,7 +114,7 @@ struct ArrayView {
     if (reach_i.is_small_constant() && reach_j.is_small_constant() && reach_k.is_small_constant() &&
         !(kIsOutput && is_shifted)) {
       violations |= limits.find_violations(reach_i, reach_j, reach_k);
-      loop_state.violations = detail::LoopFlags{static_cast<std::uint64_t>(loop_state.violations) | violations};
+      detail::add_violations(violations);
       if (loop_state.is_speculative != detail::LoopValue{}) {
         if constexpr (!kIsOutput) return origin[get_offset(i, j, k, component & ~bad_component_mask)];
         discard_flags |= limits.find_violations({}, {}, {}) & upper_face_mask;
@@ -137,6 +137,7 @@ struct ArrayView {
   }
   /// Unchecked, for routines that take a pointer and strides.
   [[nodiscard, gnu::always_inline]] Value* get_address(const Index& index, int component = 0) const {
+    if constexpr (std::is_const_v<Value>) detail::add_violations(limits.pointer_violations);
     return origin + get_offset(index[0], index[1], index[2], component);
   }
 

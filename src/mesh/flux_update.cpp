@@ -43,26 +43,31 @@ std::span<const Box> list_tiles(std::span<const Box> boxes, const Index& shape) 
   return tiles;
 }
 
-/// A flux function is bound by arithmetic, so its loops over `tile` prefetch what `divergence` accesses after them.
-void prefetch_in_loops(const Divergence& divergence, const Box& tile) {
+/// A flux function is bound by arithmetic, so its loops over `tile` prefetch what `divergence` accesses after them,
+/// and then what `staging`, unless it is null, copies for `next_tile`.
+void prefetch_in_loops(const Divergence& divergence, const Box& tile, const TileStaging* staging,
+                       const Box& next_tile) {
   thread_local std::vector<const std::byte*> segments;
   segments.clear();
-  const auto add_segments = [&](const auto& view) {
+  const auto add_segments = [&](const InputView& view, const Box& box) {
+    if (box.is_empty()) return;
+    const StridedPointer rows(view, box.lower);
     for (int component = 0; component < view.component_count; ++component) {
-      for (Index first = tile.lower; first[2] < tile.upper[2]; ++first[2]) {
-        const ConstBytes plane =
-            as_bytes(std::span(view.get_address(first, component), view.strides[1] * tile.get_extent(1)));
+      for (int k = 0; k < box.get_extent(2); ++k) {
+        const ConstBytes plane = as_bytes(std::span(rows.get_row(0, k, component), rows.row_stride * box.get_extent(1)));
         for (std::size_t offset = 0; offset < plane.size(); offset += detail::PrefetchQueue::kSegmentBytes) {
           segments.push_back(&plane[offset]);
         }
       }
     }
   };
-  if (divergence.state.origin != divergence.input.origin) add_segments(divergence.state);
-  add_segments(divergence.output);
-  const int row_count = divergence.field.dimension_count * tile.get_extent(1) * tile.get_extent(2);
+  if (divergence.state.origin != divergence.input.origin) add_segments(divergence.state, tile);
+  add_segments(make_input_view(divergence.output), tile);
+  if (staging != nullptr && !next_tile.is_empty()) staging->for_each_source(next_tile, add_segments);
+  const std::size_t face_count = divergence.field.dimension_count * tile.count_indices();
+  const std::size_t size_bytes = segments.size() * detail::PrefetchQueue::kSegmentBytes;
   detail::prefetch_queue = {segments.data(), segments.data() + segments.size(),
-                            static_cast<int>((segments.size() + row_count - 1) / row_count)};
+                            static_cast<std::ptrdiff_t>(size_bytes / face_count + 1)};
 }
 
 /// The layout of the block that holds the time-integrated fluxes through the corrected faces of a patch.
@@ -140,6 +145,7 @@ class FluxUpdate final : public KernelOperation {
 
  private:
   [[nodiscard]] bool fills_outputs() const override { return true; }
+  [[nodiscard]] std::optional<Index> get_tile_shape() const override { return tile_shape_; }
 
   void declare_boundary_accesses(const PatchStage& stage, StageBuilder& builder) const override {
     const std::size_t value_count = get_boundary_layout(stage).count_values();
@@ -156,21 +162,31 @@ class FluxUpdate final : public KernelOperation {
   void update_region(const PatchStage& stage, TaskContext& task, TaskRegion& region) const override {
     if (region.get_boxes().empty()) return;
     const FieldSpec& field = stage.program.fields[output_.index];
-    const Divergence divergence{field,
-                                region.get_geometry(),
-                                get_step_length(region) * region.get_step_fraction(),
-                                weight_,
-                                region.read(state_),
-                                region.read(input_),
-                                region.write(output_)};
+    Divergence divergence{.field = field,
+                          .geometry = region.get_geometry(),
+                          .dt = get_step_length(region) * region.get_step_fraction(),
+                          .weight = weight_,
+                          .output = region.write(output_)};
+    const auto read_without_limits = [&](Field source) {
+      InputView view = region.read(source);
+      view.limits = {};
+      return view;
+    };
     const bool is_boundary_task = region.get_task_index() == 0;
     const BoundaryFluxLayout layout = get_boundary_layout(stage);
     const InputView factors =
         compute_divergence_factors(field, region.get_geometry(), divergence.dt, get_bounding_box(region.get_boxes()));
-    Box former_tile;
-    for (const Box& tile : list_tiles(region.get_boxes(), tile_shape_)) {
-      prefetch_in_loops(divergence, tile);
-      const FluxViews fluxes = compute_fluxes(region, tile, std::exchange(former_tile, tile));
+    TileStaging* const staging = region.get_tile_staging();
+    const std::span<const Box> tiles = list_tiles(region.get_boxes(), tile_shape_);
+    for (std::size_t tile_index = 0; tile_index < tiles.size(); ++tile_index) {
+      const Box& tile = tiles[tile_index];
+      if (staging != nullptr) staging->stage_tile(tile);
+      if (staging != nullptr || tile_index == 0) {
+        divergence.state = read_without_limits(state_);
+        divergence.input = read_without_limits(input_);
+      }
+      prefetch_in_loops(divergence, tile, staging, tile_index + 1 < tiles.size() ? tiles[tile_index + 1] : Box{});
+      const FluxViews fluxes = compute_fluxes(region, tile, tile_index > 0 ? tiles[tile_index - 1] : Box{});
       divergence.apply_fluxes(tile, fluxes, factors);
       if (is_boundary_task) save_boundary_fluxes(task, layout, tile, fluxes, weight_ * divergence.dt);
     }

@@ -126,8 +126,7 @@ const GhostSubset* find_sent_subset(const FieldSpec& field, const Link& link) {
 }
 
 std::size_t count_sent_values(const FieldSpec& field, const Link& link, const Box& box) {
-  const GhostSubset* subset = find_sent_subset(field, link);
-  return box.count_indices() * (field.component_count - (subset ? std::popcount(subset->omitted_components) : 0));
+  return box.count_indices() * count_sent_components(field, link);
 }
 
 /// Copies `box` of the components that travel over `link`. The message, which is the target if `is_packing` and else
@@ -163,6 +162,18 @@ Box get_received_box(const Topology& topology, const FieldSpec& field, const Lin
 }
 
 }  // namespace
+
+int count_sent_components(const FieldSpec& field, const Link& link) {
+  const GhostSubset* subset = find_sent_subset(field, link);
+  return field.component_count - (subset ? std::popcount(subset->omitted_components) : 0);
+}
+
+void unpack_halo(const FieldSpec& field, const ReceivedHalo& halo, const OutputView& target, const Box& box) {
+  StridedPointer source(halo.values, halo.box);
+  source.first = source.get_row(box.lower[1] - halo.box.lower[1], box.lower[2] - halo.box.lower[2], 0) +
+                 (box.lower[0] - halo.box.lower[0]);
+  copy_sent_values(field, *halo.link, source, {target, box.lower}, box, false);
+}
 
 Box get_ghost_box(const Topology& topology, const FieldSpec& field, const Link& link) {
   if (!carries_field(field, link)) return {};
@@ -335,7 +346,7 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
     const auto copy_unprolonged_values = [&] {
       for (const ReceivedHalo& halo : halos) {
         if (halo.slot != field_index || halo.link->is_coarser()) continue;
-        copy_sent_values(field, *halo.link, {halo.values, halo.box}, {padded, halo.box.lower}, halo.box, false);
+        unpack_halo(field, halo, padded, halo.box);
         if (field.repeats_last_ghost && halo.link->is_finer()) repeat_last_ghost(field, *halo.link, halo.box, padded);
       }
       // After the halos, so that the patch keeps its own values on the faces that it shares.
@@ -352,8 +363,9 @@ std::span<const InputView> HaloExchange::receive_halos(TaskContext& task, int lo
     views[field_index] = make_input_view(padded);
   }
   fill_walls(stage_, task, wall_fields, loop_depth);
-  for (const auto& [field, padded] : selected_fields) {
-    if (fills_unread_ghosts(stage_, specs_[field.index])) invalidate_unread_ghosts(specs_[field.index], padded);
+  for (const PaddedField& padded : selected_fields) {
+    const FieldSpec& field = specs_[padded.field.index];
+    if (fills_unread_ghosts(stage_, field)) invalidate_unread_ghosts(field, padded.values);
   }
   return std::span(views).first(all_fields_.size());
 }

@@ -39,6 +39,11 @@ struct ReceivedHalo {
   Box box;  ///< The sent box if the neighbor is coarser, and else the ghost box.
 };
 
+/// The number of components of `field` that travel over `link`.
+[[nodiscard]] int count_sent_components(const FieldSpec& field, const Link& link);
+/// Copies `box` of `halo`, whose sender is not coarser, to `target`.
+void unpack_halo(const FieldSpec& field, const ReceivedHalo& halo, const OutputView& target, const Box& box);
+
 class HaloExchange {
  public:
   /// `fields` must outlive the exchange. `specs`, by field index, replaces the program's if it is not empty.
@@ -70,10 +75,10 @@ class HaloExchange {
   /// `loop_depth` is that of the reading operation, for get_iteration in boundary kernels.
   [[nodiscard]] std::span<const InputView> receive_halos(TaskContext& task, int loop_depth,
                                                          ArrayLayout layout = ArrayLayout::kAlignedRows) const;
+  /// Valid until this thread's next call, or that of receive_halos.
+  [[nodiscard]] std::span<const ReceivedHalo> list_received_halos(const TaskContext& task) const;
 
  private:
-  /// Valid until this thread's next call.
-  [[nodiscard]] std::span<const ReceivedHalo> list_received_halos(const TaskContext& task) const;
   [[nodiscard]] bool uses_link(const Link& link) const;
   [[nodiscard]] bool is_receiver(const Link& link) const;
 

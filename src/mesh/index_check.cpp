@@ -233,23 +233,28 @@ InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<doub
   return view;
 }
 
-void SpeculationControl::run_kernel(const std::function<void(bool is_speculative)>& function) {
+bool try_speculative_run(absl::FunctionRef<void()> function) {
   using detail::loop_state;
   const auto take_violations = [] { return std::exchange(loop_state.violations, {}) != detail::LoopFlags{}; };
   take_violations();
   thread_local const AnonymousMapping discarded_row((detail::kMaxPatchCells + 1) * sizeof(double));
   detail::discarded_row = static_cast<double*>(discarded_row.get_address());
   try {
-    function(true);
-    if (!take_violations()) {
-      State expected = State::kUntested;
-      if (state_ == expected) state_.compare_exchange_strong(expected, State::kPassed);
-      return;
-    }
+    function();
+    return !take_violations();
   } catch (const std::bad_alloc&) {
     throw;
   } catch (const std::exception&) {
     // An invalid read may be the cause, and the exact checks name it. Any other error recurs.
+    return false;
+  }
+}
+
+void SpeculationControl::run_kernel(const std::function<void(bool is_speculative)>& function) {
+  if (try_speculative_run([&] { function(true); })) {
+    State expected = State::kUntested;
+    if (state_ == expected) state_.compare_exchange_strong(expected, State::kPassed);
+    return;
   }
   state_ = State::kFailed;
   function(false);

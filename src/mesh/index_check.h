@@ -1,6 +1,8 @@
 // The indices that user code may access, and the diagnosis of those that it may not.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -53,6 +55,9 @@ class OutputAccessObserver {
 /// Copies `box` of `view` to `storage`, with the same strides and alignment, and with margins that contain every read
 /// of a speculative loop.
 [[nodiscard]] InputView copy_with_margins(InputView view, const Box& box, std::unique_ptr<double[]>& storage);
+
+/// Returns false if `function` has noted a violation or thrown an error. Its effects must then be discarded.
+[[nodiscard]] bool try_speculative_run(absl::FunctionRef<void()> function);
 
 /// Runs the speculative loops of one kernel, and its exact loops if those fail. See mesh_index_limits.h. The two copies
 /// of a loop may round differently, as with a vector exp, so the choice depends on nothing but the task's inputs.

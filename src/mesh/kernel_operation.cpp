@@ -158,6 +158,7 @@ void KernelOperation::compile(Program& program) {
         fmt::format("kernel '{}' writes the payload, so it must not read ghost cells or be inside add_retry", name));
   }
   split_patch(program);
+  if (get_tile_shape() && interior_task_count == 0) tile_staging_.consider_operation(program, *this);
   for (const Field field : accesses.written_fields)
     write_requirements_.push_back(find_write_requirement(program, *this, field));
   compute_task_ = program.add_task_type(name, std::bind_front(&KernelOperation::run_compute_task, this));
@@ -255,9 +256,7 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
   } else {
     for (const Field field : saved_halo_fields) get_exchange(stage).save_halos(task, field);
   }
-  const std::span<const InputView> padded_views =
-      shape.task_index == 0 ? get_exchange(stage).receive_halos(task, scope.loop_depth, layout_)
-                            : std::span<const InputView>{};
+  std::span<const InputView> padded_views;
   thread_local std::vector<double> contributions;
   bool is_speculative = false;
   const auto run_in_region = [&](std::span<const MutableBytes> outputs, const auto& function) {
@@ -274,23 +273,34 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     outputs.push_back(task.write_block(stage.program.get_output_block(slot)));
   }
   std::bitset<3> face_loop_axes;
-  const auto run_from_zero = [&](bool speculates) {
+  const auto run_from_zero = [&](bool speculates, TileStaging* staging = nullptr) {
     is_speculative = speculates;
-    if (interior_task_count > 0) {
-      if (!is_speculative) clear_outputs(stage, shape, outputs);
-    } else if (!fills_outputs()) {
-      for (const MutableBytes output : outputs) std::memset(output.data(), 0, output.size());
-    }
+    if (interior_task_count > 0 && !is_speculative) clear_outputs(stage, shape, outputs);
     run_in_region(outputs, [&](TaskRegion& region) {
+      if (interior_task_count == 0 && !fills_outputs()) region.enable_zero_fill();
+      region.set_tile_staging(staging);
       update_region(stage, task, region);
-      check_opened_outputs(stage, region);
+      finish_unopened_outputs(stage, region);
       for (int axis = 0; axis < 3; ++axis) face_loop_axes[axis] = region.has_run_loop(axis);
     });
   };
   const bool is_checked = !outputs.empty() && output_checks_.select_task(stage);
   const PayloadBackup former_payload(task, is_checked ? list_payload_ranges(stage) : std::vector<ByteRange>{});
-  // A payload changes in place, so a speculative run could not be discarded without copying it.
-  payload_windows.empty() ? speculation_.run_kernel(std::ref(run_from_zero)) : run_from_zero(false);
+  const auto run_on_patch = [&] {
+    if (shape.task_index == 0) padded_views = get_exchange(stage).receive_halos(task, scope.loop_depth, layout_);
+    // A payload changes in place, so a speculative run could not be discarded without copying it.
+    payload_windows.empty() ? speculation_.run_kernel(std::ref(run_from_zero)) : run_from_zero(false);
+  };
+  const auto run_by_tiles = [&] {
+    TileStaging staging(stage, task, get_exchange(stage), get_tile_shape().value());
+    padded_views = staging.get_views();
+    run_from_zero(true, &staging);
+  };
+  if (tile_staging_.select_task(stage) && !is_checked && !speculation_.needs_margins()) {
+    tile_staging_.run_kernel(outputs.front(), run_by_tiles, run_on_patch);
+  } else {
+    run_on_patch();
+  }
   if (interior_task_count == 0) {
     submit_contributions(stage, task, contributions);
   } else if (!contributions.empty()) {
@@ -307,15 +317,15 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
                 });
 }
 
-/// This check is free, so it covers every task.
-void KernelOperation::check_opened_outputs(const PatchStage& stage, const TaskRegion& region) const {
+/// Gives them zeros, or throws Error if they must be written. This check is free, so it covers every task.
+void KernelOperation::finish_unopened_outputs(const PatchStage& stage, TaskRegion& region) const {
   for (std::size_t slot = 0; slot < write_requirements_.size(); ++slot) {
-    if (region.has_opened_output(slot) || write_requirements_[slot] != WriteRequirement::kEveryValue ||
-        region.get_boxes().empty()) {
-      continue;
+    if (region.has_opened_output(slot) || region.get_boxes().empty()) continue;
+    const Field field = accesses.written_fields[slot];
+    if (write_requirements_[slot] == WriteRequirement::kEveryValue) {
+      throw_unwritten_value(stage, stage.program.fields[field.index], region.get_boxes().front().lower, 0);
     }
-    throw_unwritten_value(stage, stage.program.fields[accesses.written_fields[slot].index],
-                          region.get_boxes().front().lower, 0);
+    std::ignore = region.write(field);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "mesh/index_check.h"
 #include "mesh/output_check.h"
 #include "mesh/region.h"
+#include "mesh/tile_staging.h"
 
 namespace nudge::mesh {
 
@@ -36,6 +37,8 @@ class KernelOperation : public Operation {
   virtual void declare_boundary_accesses(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
   /// True if update_region assigns every value of its outputs, which then need no zeros.
   [[nodiscard]] virtual bool fills_outputs() const { return false; }
+  /// Only for an operation with one output, whose update_region stages its tiles if its region has a TileStaging.
+  [[nodiscard]] virtual std::optional<Index> get_tile_shape() const { return std::nullopt; }
   /// Throws Error if the user's code has left a value unwritten that `outputs` depend on.
   virtual void check_outputs(const PatchStage& stage, TaskContext& task, const RegionShape& shape,
                              std::span<const MutableBytes> outputs, std::bitset<3> face_loop_axes,
@@ -44,7 +47,7 @@ class KernelOperation : public Operation {
   [[nodiscard]] static HaloExchange get_exchange(const PatchStage& stage);
   void split_patch(const Program& program);
   [[nodiscard]] std::vector<ByteRange> list_payload_ranges(const PatchStage& stage) const;
-  void check_opened_outputs(const PatchStage& stage, const TaskRegion& region) const;
+  void finish_unopened_outputs(const PatchStage& stage, TaskRegion& region) const;
   void declare_compute_task(const PatchStage& stage, StageBuilder& builder, int task_index) const;
   void run_compute_task(const PatchStage& stage, TaskContext& task) const;
   void combine_partial_contributions(const PatchStage& stage, TaskContext& task) const;
@@ -58,6 +61,7 @@ class KernelOperation : public Operation {
   std::vector<WriteRequirement> write_requirements_;  ///< Of the written_fields.
   // These adapt to the kernel, and change no result.
   mutable SpeculationControl speculation_;
+  mutable TileStagingControl tile_staging_;
   mutable OutputCheckSchedule output_checks_;
   mutable std::atomic<ArrayLayout> layout_ = ArrayLayout::kAlignedRows;
 };

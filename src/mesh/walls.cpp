@@ -45,7 +45,9 @@ class PatchWall final : public StageGlobals<WallRegion, TaskContext> {
         padded_(padded.values),
         geometry_(stage.get_geometry()),
         ghosts_(get_wall_ghost_box(stage, spec_, axis, is_upper)),
-        index_sum_((is_upper ? 2 * geometry_.patch_shape[axis] : 0) - (spec_.face_axis == axis ? 0 : 1)) {}
+        index_sum_((is_upper ? 2 * geometry_.patch_shape[axis] : 0) - (spec_.face_axis == axis ? 0 : 1)) {
+    if (padded.bounds) ghosts_ = intersect_boxes(ghosts_, *padded.bounds);
+  }
 
   void apply_wall_function() {
     const WallFunctionPointer wall = find_wall_pointer(spec_);

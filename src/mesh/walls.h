@@ -8,6 +8,7 @@ namespace nudge::mesh {
 struct PaddedField {
   Field field;
   OutputView values;
+  std::optional<Box> bounds;  ///< Only the ghost cells within these are set.
 };
 
 /// `fields` have all other values. Applies all wall functions, and then the boundary kernels by field index and axis.
