@@ -17,15 +17,10 @@ KERNEL_INLINE double compute_initial_temperature(double x, double y, double z) {
   return 1 + compute_bump(x) * compute_bump(y) * compute_bump(z) + 0.25 * compute_bump(x * x);
 }
 
-template <typename Input>
-KERNEL_INLINE double compute_diffused_value(const Input& u, int i, int j, int k) {
-  return u(i, j, k) + 0.125 * (u(i - 1, j, k) + u(i + 1, j, k) + u(i, j - 1, k) + u(i, j + 1, k) + u(i, j, k - 1) +
-                               u(i, j, k + 1) - 6 * u(i, j, k));
-}
-
 template <typename Input, typename Output>
 KERNEL_INLINE void diffuse_cell(const Input& u, const Output& next, int i, int j, int k) {
-  next(i, j, k) = compute_diffused_value(u, i, j, k);
+  next(i, j, k) = u(i, j, k) + 0.125 * (u(i - 1, j, k) + u(i + 1, j, k) + u(i, j - 1, k) + u(i, j + 1, k) +
+                                        u(i, j, k - 1) + u(i, j, k + 1) - 6 * u(i, j, k));
 }
 
 /// The vorticity dipole of examples/blob, on the unit square.

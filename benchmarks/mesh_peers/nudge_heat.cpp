@@ -20,9 +20,9 @@ Simulation<3> create_simulation(nudge::Parameters& input) {
   });
   const auto diffuse_region = [=](Region& region) {
     const InputView current = region.read(temperature);
-    region.assign_cells(temperature, [&](const Index& cell) {
-      return kernels::compute_diffused_value(current, cell[0], cell[1], cell[2]);
-    });
+    const OutputView next = region.write(temperature);
+    region.for_each_independent_cell(
+        [&](const Index& cell) { kernels::diffuse_cell(current, next, cell[0], cell[1], cell[2]); });
   };
   simulation.add_kernel("diffuse", diffuse_region).reads(temperature).writes(temperature);
   return simulation;

@@ -169,16 +169,23 @@ class Region : public GlobalState {
   [[nodiscard, gnu::flatten]] InputView tabulate_cells(Function&& function) const {
     constexpr int kPackedMargins = detail::pack_margins(CellMargins);
     static_assert(kPackedMargins >= 0, "the margins of tabulate_cells must be from 0 to 4");
-    const CellTable table = allocate_table(CellMargins, std::tuple_size_v<CellValues<Function>>);
-    store_cell_values<kPackedMargins>(table.cells, table.output, function);
+    using Result = std::remove_cvref_t<std::invoke_result_t<Function&, const Index&>>;
+    using Values = std::conditional_t<std::is_arithmetic_v<Result>, std::array<double, 1>, Result>;
+    constexpr int kComponentCount = std::tuple_size_v<Values>;
+    const CellTable table = allocate_table(CellMargins, kComponentCount);
+    const auto store_values = [&function, output = table.output](const Index& cell) {
+      const Values values{function(cell)};
+      [&]<int... Components>(std::integer_sequence<int, Components...>) {
+        ((*output.get_address(cell, Components) = values[Components]), ...);
+      }
+      (std::make_integer_sequence<int, kComponentCount>{});
+    };
+    if (detail::kCanSpeculate && is_speculative_ && table.cells.get_extent(0) >= detail::kLaneCount) {
+      detail::run_overlapping_loop<kPackedMargins>(table.cells, store_values);
+    } else {
+      detail::run_loop<false>(table.cells, detail::kCellLoop, store_values, kPackedMargins);
+    }
     return table.input;
-  }
-  /// Sets the new values of the cell field `field` to function(Index), which is called as by tabulate_cells and returns
-  /// all components. Unlike write, this needs no zero fill.
-  template <typename Function>
-  [[gnu::flatten]] void assign_cells(Field field, Function&& function) {
-    const OutputView output = open_assigned_field(field, std::tuple_size_v<CellValues<Function>>);
-    for (const Box box : get_boxes()) store_cell_values<0>(box, output, function);
   }
 
  protected:
@@ -193,9 +200,6 @@ class Region : public GlobalState {
   ~Region() = default;
   /// Returns an uninitialized array over the region's cells and `margins`.
   [[nodiscard]] virtual CellTable allocate_table(const Margins& margins, int component_count) const = 0;
-  /// As write, for a caller that sets every value of the region. Throws Error unless `field` is a cell field with
-  /// `component_count`.
-  [[nodiscard]] virtual OutputView open_assigned_field(Field field, int component_count) = 0;
   /// Makes for_each_face visit the upper faces of every box, and the faces along `axis`, which may be kAllAxes, in any
   /// order. It skips the lowest layer of faces along `known_face_axis`, unless that is -1.
   void set_flux_axis(int axis, int known_face_axis) {
@@ -209,25 +213,6 @@ class Region : public GlobalState {
   void set_speculative(bool is_speculative) { is_speculative_ = is_speculative; }
 
  private:
-  template <typename Function, typename Result = std::remove_cvref_t<std::invoke_result_t<Function&, const Index&>>>
-  using CellValues = std::conditional_t<std::is_arithmetic_v<Result>, std::array<double, 1>, Result>;
-
-  template <int PackedMargins, typename Function>
-  void store_cell_values(const Box& cells, const OutputView& output, Function& function) const {
-    const auto store_values = [&function, output](const Index& cell) {
-      const CellValues<Function> values{function(cell)};
-      [&]<int... Components>(std::integer_sequence<int, Components...>) {
-        ((*output.get_address(cell, Components) = values[Components]), ...);
-      }
-      (std::make_integer_sequence<int, std::tuple_size_v<CellValues<Function>>>{});
-    };
-    if (detail::kCanSpeculate && is_speculative_ && cells.get_extent(0) >= detail::kLaneCount) {
-      detail::run_overlapping_loop<PackedMargins>(cells, store_values);
-    } else {
-      detail::run_loop<false>(cells, detail::kCellLoop, store_values, PackedMargins);
-    }
-  }
-
   int flux_axis_ = -1;
   int known_face_axis_ = -1;
   mutable std::array<bool, detail::kCellLoop + 1> has_run_loop_{};

@@ -275,12 +275,15 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
   std::bitset<3> face_loop_axes;
   const auto run_from_zero = [&](bool speculates, TileStaging* staging = nullptr) {
     is_speculative = speculates;
-    if (interior_task_count > 0 && !is_speculative) clear_outputs(stage, shape, outputs);
+    if (interior_task_count > 0) {
+      if (!is_speculative) clear_outputs(stage, shape, outputs);
+    } else if (!fills_outputs()) {
+      for (const MutableBytes output : outputs) std::memset(output.data(), 0, output.size());
+    }
     run_in_region(outputs, [&](TaskRegion& region) {
-      if (interior_task_count == 0 && !fills_outputs()) region.enable_zero_fill();
       region.set_tile_staging(staging);
       update_region(stage, task, region);
-      finish_unopened_outputs(stage, region);
+      check_opened_outputs(stage, region);
       for (int axis = 0; axis < 3; ++axis) face_loop_axes[axis] = region.has_run_loop(axis);
     });
   };
@@ -317,15 +320,15 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
                 });
 }
 
-/// Gives them zeros, or throws Error if they must be written. This check is free, so it covers every task.
-void KernelOperation::finish_unopened_outputs(const PatchStage& stage, TaskRegion& region) const {
+/// This check is free, so it covers every task.
+void KernelOperation::check_opened_outputs(const PatchStage& stage, const TaskRegion& region) const {
   for (std::size_t slot = 0; slot < write_requirements_.size(); ++slot) {
-    if (region.has_opened_output(slot) || region.get_boxes().empty()) continue;
-    const Field field = accesses.written_fields[slot];
-    if (write_requirements_[slot] == WriteRequirement::kEveryValue) {
-      throw_unwritten_value(stage, stage.program.fields[field.index], region.get_boxes().front().lower, 0);
+    if (region.has_opened_output(slot) || write_requirements_[slot] != WriteRequirement::kEveryValue ||
+        region.get_boxes().empty()) {
+      continue;
     }
-    std::ignore = region.write(field);
+    throw_unwritten_value(stage, stage.program.fields[accesses.written_fields[slot].index],
+                          region.get_boxes().front().lower, 0);
   }
 }
 

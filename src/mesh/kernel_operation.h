@@ -47,7 +47,7 @@ class KernelOperation : public Operation {
   [[nodiscard]] static HaloExchange get_exchange(const PatchStage& stage);
   void split_patch(const Program& program);
   [[nodiscard]] std::vector<ByteRange> list_payload_ranges(const PatchStage& stage) const;
-  void finish_unopened_outputs(const PatchStage& stage, TaskRegion& region) const;
+  void check_opened_outputs(const PatchStage& stage, const TaskRegion& region) const;
   void declare_compute_task(const PatchStage& stage, StageBuilder& builder, int task_index) const;
   void run_compute_task(const PatchStage& stage, TaskContext& task) const;
   void combine_partial_contributions(const PatchStage& stage, TaskContext& task) const;

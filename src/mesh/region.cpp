@@ -47,10 +47,6 @@ class InitialRegion final : public PatchRegion {
   }
 
  private:
-  [[nodiscard]] OutputView open_assigned_field(Field /*field*/, int /*component_count*/) override {
-    // read gives the same array, and some cells would be updated twice.
-    throw Error("assign_cells is only for kernels; the initializer and the regrid hook use write");
-  }
   [[nodiscard]] const FieldSpec& check_persistent(Field field) const {
     return check_field(get_stage().program.persistent_fields, "Lifetime::kPersistent", field);
   }
@@ -185,23 +181,9 @@ InputView TaskRegion::read(Field field) const {
   return attach_checks(copy.view, field);
 }
 
-OutputView TaskRegion::write(Field field) { return open_output(field, fills_zeros_); }
-
-OutputView TaskRegion::open_assigned_field(Field field, int component_count) {
-  const FieldSpec& spec = get_stage().program.fields.at(field.index);
-  if (computes_fluxes()) throw Error("assign_cells is only for kernels; a flux function sets its fluxes");
-  if (spec.face_axis) throw Error(fmt::format("assign_cells needs a cell field, but '{}' has a face_axis", spec.name));
-  if (spec.component_count != component_count) {
-    throw Error(fmt::format("the function of assign_cells returns {} values, but the component_count of '{}' is {}",
-                            component_count, spec.name, spec.component_count));
-  }
-  return open_output(field, false);
-}
-
-OutputView TaskRegion::open_output(Field field, bool fills_zeros) {
+OutputView TaskRegion::write(Field field) {
   const FieldSpec& spec = check_field(get_operation().accesses.written_fields, "writes", field);
   const std::size_t slot = find_handle(get_operation().accesses.written_fields, field);
-  if (fills_zeros && !is_output_opened_[slot]) std::memset(outputs_[slot].data(), 0, outputs_[slot].size());
   is_output_opened_[slot] = true;
   return attach_checks(view_field(spec, outputs_[slot]), field);
 }

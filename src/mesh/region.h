@@ -104,13 +104,11 @@ class TaskRegion final : public PatchRegion {
   MutableBytes create_payload(std::uint64_t size_bytes) override;
   /// Makes read return the results of copy_with_margins.
   void enable_input_margins() { input_copies_.resize(get_stage().program.fields.size()); }
-  /// Makes write fill an output with zeros when it is first called for it. Needs the whole patch.
-  void enable_zero_fill() { fills_zeros_ = true; }
   /// For a region whose `padded_views` are those of `staging`.
   void set_tile_staging(TileStaging* staging) { tile_staging_ = staging; }
   /// Null if the views have the whole patch.
   [[nodiscard]] TileStaging* get_tile_staging() const { return tile_staging_; }
-  /// True if write or assign_cells was called for the written field number `slot`.
+  /// True if write was called for the written field number `slot`.
   [[nodiscard]] bool has_opened_output(std::size_t slot) const { return is_output_opened_[slot]; }
 
  private:
@@ -119,16 +117,12 @@ class TaskRegion final : public PatchRegion {
     InputView view;
   };
 
-  [[nodiscard]] OutputView open_assigned_field(Field field, int component_count) override;
-  [[nodiscard]] OutputView open_output(Field field, bool fills_zeros);
-
   mutable std::vector<InputCopy> input_copies_;  ///< By field index. Empty without enable_input_margins.
   TaskContext& task_;
   std::span<const InputView> padded_views_;
   std::span<const MutableBytes> outputs_;
   std::span<double> contributions_;
   std::bitset<kMaxFieldCount> is_output_opened_;
-  bool fills_zeros_ = false;
   TileStaging* tile_staging_ = nullptr;
 };
 
