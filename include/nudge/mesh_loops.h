@@ -154,19 +154,16 @@ void run_overlapping_loop(const Box& box, Function& function) {
   const auto [upper_i, upper_j, upper_k] = box.upper;
   auto violations = static_cast<std::uint64_t>(loop_state.violations);
   std::uint64_t lane_violations[kLaneCount]{};
-  // The whole vectors of all rows, and then the last ones, so that the addresses in the inner loop are affine.
-  int begin = lower_i, end = lower_i + (upper_i - lower_i) / kLaneCount * kLaneCount;
-  for (int done = lower_i; done < upper_i; done = end, begin = upper_i - kLaneCount, end = upper_i) {
-    for (int k = lower_k; k < upper_k; ++k) {
-      for (int j = lower_j; j < upper_j; ++j) {
-        for (int i = begin; i < end; i += kLaneCount) {
+  for (int k = lower_k; k < upper_k; ++k) {
+    for (int j = lower_j; j < upper_j; ++j) {
+      for (int start = lower_i; start < upper_i; start += kLaneCount) {
+        const int i = start < upper_i - kLaneCount ? start : upper_i - kLaneCount;
 #ifndef __clang__
 #pragma GCC ivdep
 #pragma GCC unroll 1
 #endif
-          for (int lane = 0; lane < kLaneCount; ++lane) {
-            lane_violations[lane] |= visit_index<true>(function, kCellLoop, i + lane, j, k, 0, PackedMargins);
-          }
+        for (int lane = 0; lane < kLaneCount; ++lane) {
+          lane_violations[lane] |= visit_index<true>(function, kCellLoop, i + lane, j, k, 0, PackedMargins);
         }
       }
     }

@@ -54,7 +54,8 @@ void prefetch_in_loops(const Divergence& divergence, const Box& tile, const Tile
     const StridedPointer rows(view, box.lower);
     for (int component = 0; component < view.component_count; ++component) {
       for (int k = 0; k < box.get_extent(2); ++k) {
-        const ConstBytes plane = as_bytes(std::span(rows.get_row(0, k, component), rows.row_stride * box.get_extent(1)));
+        const ConstBytes plane =
+            as_bytes(std::span(rows.get_row(0, k, component), rows.row_stride * box.get_extent(1)));
         for (std::size_t offset = 0; offset < plane.size(); offset += detail::PrefetchQueue::kSegmentBytes) {
           segments.push_back(&plane[offset]);
         }
