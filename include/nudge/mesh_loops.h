@@ -172,6 +172,12 @@ void run_overlapping_loop(const Box& box, Function& function) {
   end_loop(violations);
 }
 
+/// The index checks are loop-invariant only if the views and their captures are inlined with the loop.
+template <typename Function>
+[[gnu::flatten]] void call_flattened(const Function& function) {
+  function();
+}
+
 // Without reassociation and contraction, the width of a vector changes no result.
 #if defined(__x86_64__) && !defined(__AVX2__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
 template <typename Function>
@@ -181,14 +187,16 @@ template <typename Function>
 #define NUDGE_SELECTS_AVX2
 #endif
 
-/// Calls `function`, with all that it calls compiled for AVX2 if this processor has that.
+/// Calls `function`, with all that it calls inlined, and compiled for AVX2 if this processor has that.
 template <typename Function>
 void call_with_wide_vectors(const Function& function) {
-#ifdef NUDGE_SELECTS_AVX2
   if constexpr (kCanSpeculate) {
+#ifdef NUDGE_SELECTS_AVX2
     if (__builtin_cpu_supports("avx2")) return call_with_avx2(function);
-  }
+#else
+    return call_flattened(function);
 #endif
+  }
   function();
 }
 
