@@ -111,15 +111,18 @@ def test_fortran_wave_matches_the_standing_wave(tmp_path: Path) -> None:
     np.testing.assert_allclose(np.asarray(cells["boxlib", "height"]), expected, atol=1e-12)
 
 
-@pytest.mark.parametrize("name, min_loop_count", [("nudge_heat", 2), ("nudge_flux_euler", 8), ("nudge_euler", 8)])
-def test_checked_loops_vectorize(name: str, min_loop_count: int, tmp_path: Path) -> None:
+@pytest.mark.parametrize("source, min_loop_count", [("benchmarks/mesh_peers/nudge_heat.cpp", 2),
+                                                    ("benchmarks/mesh_peers/nudge_flux_euler.cpp", 8),
+                                                    ("benchmarks/mesh_peers/nudge_euler.cpp", 8),
+                                                    ("examples/edge/edge.cpp", 12)])
+def test_checked_loops_vectorize(source: str, min_loop_count: int, tmp_path: Path) -> None:
     commands = json.loads((BINARY_DIRECTORY.parent / "compile_commands.json").read_text())
-    command = next(entry["command"] for entry in commands if f"/{name}.dir/" in entry["command"])
+    command = next(entry["command"] for entry in commands if f"/{Path(source).stem}.dir/" in entry["command"])
     arguments = shlex.split(command.partition(" -o ")[0])
     if platform.machine() == "x86_64":
         arguments.append("-march=x86-64-v3")
     report = subprocess.run([*arguments, "--param=vect-epilogues-nomask=0", "-fopt-info-vec-optimized", "-c",
-                             REPOSITORY / "benchmarks" / "mesh_peers" / f"{name}.cpp", "-o", tmp_path / "kernels.o"],
+                             REPOSITORY / source, "-o", tmp_path / "kernels.o"],
                             check=True, capture_output=True, text=True).stderr
     assert len(re.findall(r"mesh_loops\.h.*loop vectorized", report)) >= min_loop_count, report
 
