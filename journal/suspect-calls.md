@@ -33,3 +33,8 @@ Without two recent losses no listener is set, so the healthy path is unchanged. 
 
 **Limits.** The simulator still does not run the announcements; only the selection is a pure class with unit tests. With a long commit interval, each compute task
 of the replay after a second failure still waits for a round trip. If a node lags behind the fatal step at the second loss, one more node can end before the task is named.
+
+## On separate machines
+
+The question that one host cannot answer: with real round trips and one core per machine, does each of 2 failures cost at most 3 s, and does the rate
+then return to (N - 2)/N? The slowdown of d32fc89 showed from 63 machines on, and its cause does not depend on the size, so 32 machines are tried.

@@ -25,14 +25,15 @@ LendingMode get_lending_mode(std::string_view policy_name) {
   return policy_name == "shuffle" ? LendingMode::kAlways : LendingMode::kCostBased;
 }
 
-LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction)
+LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction,
+                             LoanTable::LossHandler on_lost_loans)
     : context_(context),
       engine_(engine),
       core_(engine.get_core()),
       mode_(mode),
       worker_count_(static_cast<double>(context.platform.executor.get_worker_count())),
       meter_(core_, context.platform.executor.get_worker_count()),
-      loans_(context, engine, costs_),
+      loans_(context, engine, costs_, std::move(on_lost_loans)),
       borrower_(context, engine, costs_,
                 [this](TaskResult& result) {
                   loans_.add_results({}, {&result, 1});
@@ -54,7 +55,7 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
     loans_.add_results(thief, message.results);
   });
   context.messenger.add_link_failure_handler([this](NodeId peer, const Address&, LinkFailure, const std::string&) {
-    if (view_ && view_->find_rank(peer)) failed_peers_.insert(peer);
+    if (view_ && view_->find_rank(peer) && failed_peers_.insert(peer).second) loans_.on_thief_failure(peer);
   });
 }
 
@@ -312,6 +313,7 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief
   limits.owner_slowdown = meter_.get_slowdown();
   limits.thief_slowdown = thief.slowdown;
   limits.thief_busy_seconds = thief_busy_seconds;
+  limits.may_lend = [this](ActivationId id) { return loans_.may_lend(id); };
   const Duration search_time = kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   charge_simulated_time(search_time);
   context_.counters.steal_cpu_time += search_time;

@@ -26,7 +26,8 @@ enum class LendingMode : std::uint8_t {
 
 class LoanScheduler final : public TaskLender {
  public:
-  LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction);
+  LoanScheduler(const EngineContext& context, Engine& engine, LendingMode mode, double audit_fraction,
+                LoanTable::LossHandler on_lost_loans);
 
   /// Before the engine gets the view.
   void on_view(const ViewPointer& view);

@@ -18,6 +18,9 @@ constexpr std::uint64_t kExtraBytesPerThief = 4 << 20;
 constexpr double kMaxTransferInMessages = 16;
 /// A thief that reports a larger slowdown gets no more time, so that a lost loan is always backed up soon.
 constexpr double kMaxAwaitedSlowdown = 8;
+/// The next epoch requeues the tasks of a failed thief. A fatal backup before that would end two nodes in one epoch.
+constexpr Duration kFailedThiefBackupDelay = std::chrono::seconds(1);
+constexpr std::size_t kMaxLostStepCount = 2;
 constexpr TaskPriority kLowestPriority = ~TaskPriority{0};
 constexpr std::uint8_t kOwnerPoison = 0;
 constexpr std::uint8_t kThiefPoison = 0x7f;
@@ -29,8 +32,34 @@ TaskIdentity get_task_identity(const Activation& activation, TaskIndex index) {
 
 }  // namespace
 
-LoanTable::LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs)
-    : context_(context), engine_(engine), costs_(costs) {}
+LoanTable::LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs, LossHandler on_lost_loans)
+    : context_(context), engine_(engine), costs_(costs), on_lost_loans_(std::move(on_lost_loans)) {}
+
+void LoanTable::on_thief_failure(NodeId thief) {
+  std::vector<ActivationId> activations;
+  for (auto& [id, loan] : loans_) {
+    if (loan.thief != thief) continue;
+    loan.start_time = loan.due_time = context_.platform.clock.get_time() + kFailedThiefBackupDelay;
+    for (const TaskRecord& record : loan.records) {
+      const Activation* activation = record.activation;
+      if (activation == nullptr || activation->serial != record.serial) continue;
+      std::set<Step>& steps = lost_steps_[activation->id.patch];
+      if (!steps.insert(activation->id.step).second) continue;
+      activations.push_back(activation->id);
+      if (steps.size() != kMaxLostStepCount) continue;
+      context_.platform.process.log(
+          LogLevel::kWarning,
+          fmt::format("tasks of patch {} are no longer lent: two nodes have failed while they held some, such as {}",
+                      activation->id.patch, context_.application.get_kernel_name(record.identity.kernel)));
+    }
+  }
+  on_lost_loans_(activations);
+}
+
+bool LoanTable::may_lend(ActivationId id) const {
+  const auto steps = lost_steps_.find(id.patch);
+  return steps == lost_steps_.end() || (steps->second.size() < kMaxLostStepCount && !steps->second.contains(id.step));
+}
 
 void LoanTable::add_results(NodeId thief, std::span<TaskResult> results) {
   for (TaskResult& result : results) add_result(thief, result);
@@ -38,6 +67,9 @@ void LoanTable::add_results(NodeId thief, std::span<TaskResult> results) {
 }
 
 void LoanTable::on_view(const View& view, const std::set<NodeId>& failed_peers) {
+  for (const auto& [id, loan] : loans_) {
+    if (!view.find_rank(loan.thief)) on_thief_failure(loan.thief);
+  }
   for (auto& [id, loan] : std::exchange(loans_, {})) {
     loan.is_reliable = false;
     if (view.find_rank(loan.thief) && !failed_peers.contains(loan.thief) && loan.unapplied_count > 0) {

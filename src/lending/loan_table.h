@@ -17,8 +17,15 @@ namespace nudge {
 /// left the view. So it either runs in place or has one result applied.
 class LoanTable {
  public:
-  LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs);
+  /// Gets the activations whose tasks a failed thief has not returned.
+  using LossHandler = std::function<void(const std::vector<ActivationId>&)>;
 
+  LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs, LossHandler on_lost_loans);
+
+  /// One of its tasks may have ended `thief`, so their activations are reported, and are not to be lent again.
+  void on_thief_failure(NodeId thief);
+  /// False for those activations, and for a patch that was lost in two steps.
+  [[nodiscard]] bool may_lend(ActivationId id) const;
   /// Takes back the tasks of the thieves that have left, or are among `failed_peers`.
   void on_view(const View& view, const std::set<NodeId>& failed_peers);
   /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second,
@@ -83,6 +90,8 @@ class LoanTable {
   const EngineContext& context_;
   Engine& engine_;
   const LoanCosts& costs_;
+  LossHandler on_lost_loans_;
+  std::map<PatchId, std::set<Step>> lost_steps_;
   std::map<LentTaskId, Loan> loans_;  ///< By the id of the first task.
   LentTaskId next_id_ = 1;
   std::optional<TimePoint> idle_since_;  ///< Set while this node has no work but backups.

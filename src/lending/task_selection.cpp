@@ -44,6 +44,7 @@ std::vector<TaskGroup> select_tasks(const SafePoint& /*safe_point*/, const Activ
   for (auto heap = rank_activations(table, costs, limits); !heap.empty() && limits.seconds > 0; heap.pop_back()) {
     std::ranges::pop_heap(heap);
     TaskGroup group{table.get_live()[heap.back().second]};
+    if (limits.may_lend && !limits.may_lend(group.activation->id)) continue;
     const auto& states = group.activation->tasks;
     // Halo tasks are declared first, and stay if only a part of the patch fits.
     for (auto task = static_cast<TaskIndex>(states.size()); task-- > 0;) {

@@ -1,6 +1,7 @@
 // Chooses the ready tasks that a loan takes.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct LoanLimits {
   double owner_slowdown = 1;
   double thief_slowdown = 1;
   double thief_busy_seconds = 0;
+  std::function<bool(ActivationId)> may_lend;  ///< Optional.
 
   /// A task is taken if most of it fits, so that loans are on average neither too large nor too small.
   [[nodiscard]] bool admits_task(double task_seconds, double taken_seconds, bool is_first) const {

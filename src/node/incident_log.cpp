@@ -72,6 +72,13 @@ bool IncidentLog::has_reported_fault(NodeId id) const {
   });
 }
 
+std::vector<Incident> IncidentLog::list_open_losses() const {
+  std::vector<Incident> losses;
+  std::ranges::copy_if(incidents_, std::back_inserter(losses),
+                       [this](const Incident& incident) { return is_open_loss(incident, incident.task); });
+  return losses;
+}
+
 std::vector<std::string> IncidentLog::list_warnings() const {
   std::vector<std::string> warnings;
   for (const Incident& incident : incidents_) {

@@ -57,6 +57,7 @@ class IncidentLog {
   [[nodiscard]] std::vector<Incident> list_incidents_of(const std::string& node_name) const;
   /// True if the incarnation has crashed or abandoned a task.
   [[nodiscard]] bool has_reported_fault(NodeId id) const;
+  [[nodiscard]] std::vector<Incident> list_open_losses() const;
   /// One line for each overdue task of a member.
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 

@@ -11,6 +11,7 @@
 #include "lending/loan_scheduler.h"
 #include "node/campaign.h"
 #include "node/checkpoint_tracker.h"
+#include "node/fatal_task_detector.h"
 #include "node/invocation_settings.h"
 #include "node/node_storage.h"
 #include "recovery/deadlock_detector.h"
@@ -117,7 +118,9 @@ class Node::Components final : public ControlObserver {
         dispatcher(context, engine),
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
                   std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
-        lender(context, engine, get_lending_mode(options.policy), options.audit_fraction),
+        fatal_tasks(context, options.recovery_timeouts, options.first_epoch),
+        lender(context, engine, get_lending_mode(options.policy), options.audit_fraction,
+               std::bind_front(&FatalTaskDetector::add_lost_loans, &fatal_tasks)),
         recovery(context, engine, dispatcher, options.origin_source, options.policy, options.recovery_timeouts,
                  {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                   .on_complete = [this](const auto& substitutes) { finish_recovery(substitutes); }}),
@@ -144,6 +147,7 @@ class Node::Components final : public ControlObserver {
       health.on_view(view);
       verifier.on_view();
       storage->on_view(view);
+      fatal_tasks.on_view(view, engine.get_router().get_table());
       lender.on_view(engine_view);
       engine.on_view(engine_view);
       balancer.on_view(engine_view, control->get_settings());
@@ -174,6 +178,7 @@ class Node::Components final : public ControlObserver {
     dispatcher.set_halted(state == RunState::kFinished || state == RunState::kFailed);
     dispatcher.set_paused(state == RunState::kPaused || state == RunState::kRecovering);
     storage->on_status_change();
+    fatal_tasks.on_status_change();
     for (NodeObserver* observer : observers) observer->on_status_change();
   }
 
@@ -181,6 +186,7 @@ class Node::Components final : public ControlObserver {
   void release_steps(const CommitRecord& commit) {
     engine.on_commit(commit);
     lender.on_commit(commit.step);
+    fatal_tasks.on_commit(commit.step);
     recovery.on_commit(commit);
     deadlock_detector.on_commit();
     health.on_durable_step();
@@ -211,6 +217,7 @@ class Node::Components final : public ControlObserver {
   Engine engine;
   Dispatcher dispatcher;
   Balancer balancer;
+  FatalTaskDetector fatal_tasks;
   LoanScheduler lender;
   RecoveryCoordinator recovery;
   RecomputationVerifier verifier;

@@ -38,6 +38,8 @@ struct NodeOptions {
   bool has_task_priorities = true;
   /// Optional. Gets the run's settings before the first view. If it returns true, the node restarts to apply them.
   std::function<bool(const SettingMap&)> adopt_settings;
+  /// Of the process's first incarnation with a view, or zero. Earlier incidents may be of another invocation.
+  Epoch first_epoch;
   OriginSource* origin_source = nullptr;  ///< Optional. Must outlive the node and its workers.
 };
 
@@ -70,7 +72,6 @@ class Node {
   [[nodiscard]] Storage& get_storage();
   [[nodiscard]] const NodeCounters& get_counters();
   [[nodiscard]] TraceRecorder& get_trace_recorder();
-  /// During NodeObserver::on_view it is still that of the previous epoch.
   [[nodiscard]] const TileTable& get_tile_table() const;
   /// Names the running tasks, and a few of the oldest waiting tasks and what each waits for.
   [[nodiscard]] std::string describe_waiting_tasks() const;

@@ -19,7 +19,6 @@ namespace {
 constexpr std::size_t kSignalStackBytes = std::size_t{128} << 10U;
 
 thread_local CallSlot* current_slot = nullptr;
-std::atomic<CallListener*> call_listener = nullptr;
 void (*call_recorder)(const ApplicationCall*) = nullptr;
 std::mutex slot_list_mutex;
 std::vector<CallSlot*> slot_list;
@@ -79,14 +78,11 @@ void CallSlot::inspect_call(const std::function<void(const ApplicationCall&)>& i
   if (const ApplicationCall* call = call_) inspect(*call);
 }
 
-void CallScope::set_listener(CallListener* listener) { call_listener = listener; }
-
 void CallScope::set_recorder(void (*record_call)(const ApplicationCall*)) { call_recorder = record_call; }
 
 CallScope::CallScope(const ApplicationCall& call)
     : slot_(CallSlot::get_for_this_thread()),
-      listener_(call_listener),
-      serial_(listener_ != nullptr ? listener_->on_call_begin(call) : 0) {
+      serial_(slot_.listener_ != nullptr ? slot_.listener_->on_call_begin(call) : 0) {
   slot_.call_count_.store(slot_.get_call_count() + 1, std::memory_order_relaxed);
   slot_.call_.store(&call, std::memory_order_release);
   if (call_recorder != nullptr) call_recorder(&call);
@@ -96,7 +92,7 @@ CallScope::~CallScope() {
   if (std::uncaught_exceptions() > 0) CrashReporter::report_fault(take_thrown_fault());
   slot_.call_ = nullptr;
   if (call_recorder != nullptr) call_recorder(nullptr);
-  if (serial_ != 0) listener_->on_call_end(serial_);
+  if (serial_ != 0) slot_.listener_->on_call_end(serial_);
   while (slot_.pin_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 

@@ -9,6 +9,8 @@ namespace nudge {
 
 struct ApplicationCall;  // Opaque here. See graph/application_call.h.
 
+class CallListener;
+
 /// One thread's current call, which other threads can inspect.
 class CallSlot {
  public:
@@ -21,6 +23,8 @@ class CallSlot {
 
   /// For the slot's own thread. Null outside a call.
   [[nodiscard]] const ApplicationCall* get_call() const { return call_.load(std::memory_order_relaxed); }
+  /// For the slot's own thread, outside a call. `listener` may be null.
+  void set_listener(CallListener* listener) { listener_ = listener; }
   /// The calls that the thread has begun.
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_.load(std::memory_order_relaxed); }
   /// The call, if there is one, does not end while `inspect` runs.
@@ -32,6 +36,7 @@ class CallSlot {
   std::atomic<const ApplicationCall*> call_ = nullptr;
   std::atomic<std::uint64_t> call_count_ = 0;
   std::atomic<int> pin_count_ = 0;
+  CallListener* listener_ = nullptr;
 };
 
 /// Runs on the thread of each call.
@@ -53,15 +58,12 @@ class CallScope {
   CallScope& operator=(const CallScope&) = delete;
   ~CallScope();
 
-  /// For all threads. `listener` may be null, and must outlive the calls that begin while it is set.
-  static void set_listener(CallListener* listener);
   /// `record_call` gets each call when it begins, and null when it ends. Set it before any thread makes a call.
   static void set_recorder(void (*record_call)(const ApplicationCall*));
 
  private:
   CallSlot& slot_;
-  CallListener* listener_;
-  std::uint64_t serial_;  ///< From `listener_`.
+  std::uint64_t serial_;  ///< From the slot's listener.
 };
 
 }  // namespace nudge

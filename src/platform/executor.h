@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <string>
 
 #include "base/ids.h"
 #include "platform/call_scope.h"
@@ -56,6 +57,9 @@ class JobSource {
 
 class Executor {
  public:
+  /// Ends block_worker, which throws Error if `error` is not empty.
+  using ResumeFunction = std::function<void(const std::string& error)>;
+
   virtual ~Executor() = default;
 
   [[nodiscard]] virtual std::size_t get_worker_count() const = 0;
@@ -68,6 +72,12 @@ class Executor {
   virtual bool run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) = 0;
   /// Thread-safe. Runs `callback` on the event loop, under the node lock.
   virtual void post_callback(std::function<void()> callback) = 0;
+  /// For the calls of the application in the jobs that start from now on. `listener` may be null.
+  virtual void set_call_listener(CallListener* listener) = 0;
+  /// As post_callback, from the CallListener. A simulated worker posts it at the virtual time of its job.
+  virtual void post_from_worker(std::function<void()> callback) { post_callback(std::move(callback)); }
+  /// As post_from_worker, but waits until the argument of `request` is called. Throws Error if the node stops first.
+  virtual void block_worker(std::function<void(ResumeFunction)> request) = 0;
   /// See CallSlot::inspect_call. Does nothing if the workers are not threads.
   virtual void inspect_call(std::size_t /*worker_index*/,
                             const std::function<void(const ApplicationCall&)>& /*inspect*/) const {}

@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "base/check.h"
 #include "base/overhead_time.h"
 #include "platform/cpu_clock.h"
 #include "platform/crash_reporter.h"
@@ -28,6 +29,8 @@ constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
 constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
+/// A blocked worker checks this often whether the node has stopped.
+constexpr Duration kBlockedWorkerPollInterval = std::chrono::milliseconds(50);
 
 /// Returns the measured CPU time of all parts.
 Duration run_parts(Job& job, std::atomic<std::uint64_t>& progress_count, ThreadCpuClock& cpu_clock) {
@@ -132,6 +135,22 @@ bool ThreadExecutor::run_under_node_lock(Duration timeout, absl::FunctionRef<voi
   return true;
 }
 
+void ThreadExecutor::block_worker(std::function<void(ResumeFunction)> request) {
+  const auto promise = std::make_shared<std::promise<std::string>>();
+  std::future<std::string> result = promise->get_future();
+  loop_.post([request = std::move(request), promise] {
+    request([promise](const std::string& error) { promise->set_value(error); });
+  });
+  while (result.wait_for(kBlockedWorkerPollInterval) != std::future_status::ready) {
+    if (!is_active()) throw_error("the node has stopped");
+    // The wait does not count toward the task timeout.
+    for (const auto& worker : workers_) {
+      if (worker->call_slot == CallSlot::find_for_this_thread()) ++worker->progress_count;
+    }
+  }
+  if (const std::string error = result.get(); !error.empty()) throw Error(error);
+}
+
 bool ThreadExecutor::is_active() const { return !loop_.is_stopped() && !CrashReporter::has_crashed(); }
 
 std::optional<std::uint64_t> ThreadExecutor::get_progress_count(std::size_t worker_index) const {
@@ -209,7 +228,11 @@ void ThreadExecutor::run_jobs(Worker& worker, BufferCache& buffer_cache) {
       if (lock.has_pending_wake_ups()) cpu_clock.invalidate_reading();
     }
     buffer_cache.set_capacity(BufferCache::compute_worker_capacity(workers_.size(), source_->get_state_bytes()));
+    // Outside a job the worker holds locks, so it must not block there.
+    CallSlot& slot = *worker.call_slot.load(std::memory_order_relaxed);
+    slot.set_listener(call_listener_.load(std::memory_order_acquire));
     cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
+    slot.set_listener(nullptr);
   }
 }
 

@@ -27,6 +27,8 @@ class ThreadExecutor final : public Executor {
   void wake_worker() override;
   bool run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) override;
   void post_callback(std::function<void()> callback) override { loop_.post(std::move(callback)); }
+  void set_call_listener(CallListener* listener) override { call_listener_ = listener; }
+  void block_worker(std::function<void(ResumeFunction)> request) override;
   [[nodiscard]] const WorkerMonitor& get_monitor() const { return monitor_; }
 
   /// Before run_with_loop. If `processors` is not empty, each worker binds itself to the element at its index.
@@ -62,6 +64,7 @@ class ThreadExecutor final : public Executor {
   EventLoop& loop_;
   ThreadMonitor monitor_;
   JobSource* source_ = nullptr;
+  std::atomic<CallListener*> call_listener_ = nullptr;
   std::vector<unsigned> processors_;
   std::vector<std::unique_ptr<Worker>> workers_;
   bool has_abandoned_workers_ = false;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxHeirsPerLostNode = 64;
 /// As many nodes hold the records, so fewer heirs would save no transfer.
 constexpr std::size_t kMinHeirsPerLostNode = 2;
+/// Below this, a small cluster would lose too much of its speed in the replay.
+constexpr std::size_t kMinCandidateCount = 4;
 /// An heir's share of a step takes at least the CPU time of this many messages, which its new halos cost in each step.
 constexpr std::int64_t kMinMessagesPerShare = 4;
 
@@ -85,6 +87,11 @@ void assign_heirs(const RecoveryProblem& problem, std::size_t lost_node_count, s
   const View& view = problem.view;
   std::set<Rank> candidates;
   for (const NodeId owner : list_owners(view)) candidates.insert(candidates.end(), view.find_rank(owner).value());
+  // A task of the patch may have ended its owners, and would then end the node with its last copy too.
+  for (const LostPatch& patch : patches) {
+    if (patch.holders.size() == 1 && candidates.size() > kMinCandidateCount)
+      candidates.erase(view.find_rank(patch.holders.front()).value());
+  }
   const std::size_t heir_count = std::min(count_heirs(problem, lost_node_count, patches.size()), candidates.size());
   std::vector<const Member*> heirs;
   std::uint64_t total_worker_count = 0;

@@ -12,6 +12,10 @@ struct RecoveryTimeouts {
   Duration recomputation_delay = std::chrono::seconds(60);
   /// Between the attempts to read a record or a commit that has no reachable intact copy.
   Duration read_retry_interval = std::chrono::seconds(1);
+  /// A suspect call runs unannounced if no witness has replied by then. See FatalTaskDetector.
+  Duration announcement = std::chrono::milliseconds(500);
+  /// After a loss, for the witnesses to log its calls before one of them ends another node.
+  Duration incident_publication = std::chrono::seconds(1);
 };
 
 }  // namespace nudge

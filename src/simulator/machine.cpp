@@ -81,6 +81,12 @@ Machine::Machine(Simulator& simulator, const Timeline& timeline, std::string nam
 
 Machine::~Machine() {
   if (current_ != nullptr) current_->cpu.stop_execution();
+  destroy_program();
+}
+
+void Machine::destroy_program() {
+  if (!incarnations_.empty()) incarnations_.back()->cpu.abort_blocked_jobs();
+  program_.reset();
 }
 
 void Machine::start(ProgramFactory factory) {
@@ -92,7 +98,7 @@ void Machine::start(ProgramFactory factory) {
 void Machine::restart() {
   NUDGE_CHECK(incarnations_.empty() || !incarnations_.back()->cpu.is_executing());
   kill();
-  program_.reset();
+  destroy_program();
   exit_status_.reset();
   Incarnation& incarnation = *incarnations_.emplace_back(std::make_unique<Incarnation>(*this));
   current_ = &incarnation;
@@ -126,7 +132,7 @@ void Machine::terminate_process(Termination termination) {
   incarnation->archive.abort_operations(random_, termination == Termination::kPowerLoss);
   // The program may be on the call stack.
   timeline_.schedule_at(timeline_.get_time(), [this, incarnation] {
-    if (!is_running()) program_.reset();
+    if (!is_running()) destroy_program();
     incarnation->rerouting_network.reset();
   });
 }

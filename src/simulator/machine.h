@@ -91,6 +91,7 @@ class Machine {
   enum class Termination : std::uint8_t { kExit, kKill, kPowerLoss };
 
   void terminate_process(Termination termination);
+  void destroy_program();
 
   Simulator& simulator_;
   Timeline timeline_;

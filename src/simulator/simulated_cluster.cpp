@@ -12,9 +12,10 @@ namespace nudge {
 
 class SimulatedCluster::NodeProgram final : private NodeObserver {
  public:
-  NodeProgram(SimulatedCluster& cluster, Machine& machine, const Platform& platform)
+  NodeProgram(SimulatedCluster& cluster, Machine& machine, const Platform& platform, Epoch& first_epoch)
       : cluster_(cluster),
         machine_(machine),
+        first_epoch_(first_epoch),
         environment_(create_environment(platform)),
         platform_{*environment_.clock, *environment_.network, *environment_.disk,
                   platform.executor,   platform.process,      platform.archive},
@@ -44,10 +45,12 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
     options.control.address = machine_.get_address();
     options.control.failure_domain = cluster_options.get_failure_domain(machine_.get_index());
     options.control.expected_node_count = cluster_options.node_count;
+    options.first_epoch = first_epoch_;
     return options;
   }
 
   void on_view(const ViewPointer& view) override {
+    if (first_epoch_ == Epoch{}) first_epoch_ = view->get_epoch();
     if (!std::exchange(has_view_, true)) machine_.reset_traffic();
     const std::scoped_lock lock(cluster_.observer_mutex_);
     if (!cluster_.newest_view_ || view->get_epoch() > cluster_.newest_view_->get_epoch()) {
@@ -70,6 +73,7 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
 
   SimulatedCluster& cluster_;
   Machine& machine_;
+  Epoch& first_epoch_;  ///< Outlives the incarnation.
   NodeEnvironment environment_;
   Platform platform_;
   Node node_;
@@ -112,8 +116,9 @@ Machine& SimulatedCluster::add_machine() {
 }
 
 void SimulatedCluster::start_node(Machine& machine) {
-  machine.start(
-      [this, &machine](const Platform& platform) { return std::make_shared<NodeProgram>(*this, machine, platform); });
+  machine.start([this, &machine, first_epoch = std::make_shared<Epoch>()](const Platform& platform) {
+    return std::make_shared<NodeProgram>(*this, machine, platform, *first_epoch);
+  });
 }
 
 Node* SimulatedCluster::find_node(const Machine& machine) {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/hash.h"
-#include "base/simulated_time.h"
 
 namespace nudge {
 namespace {
@@ -201,9 +201,15 @@ void SimulatedCpu::run_worker(std::size_t worker_index) {
     worker.busy_until = timeline_.get_time();
     const HeapAccount::Scope heap_scope(&heap_account_);
     is_executing_ = true;
-    while (advance_worker(worker_index)) {
+    if (worker.coroutine) {
+      continue_job(worker);
+    } else {
+      while (advance_worker(worker_index)) {
+      }
     }
     is_executing_ = false;
+    // The ResumeFunction schedules a blocked worker.
+    if (worker.coroutine) return;
     if (!worker.job_cpu_time) {
       worker.is_awake = false;
       --awake_count_;
@@ -224,36 +230,101 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
   if (job == nullptr && cpu_time && !is_halted_) source_->complete_job(worker_index, *cpu_time);
   if (job == nullptr && source_ != nullptr && !is_halted_) job = source_->acquire_job(worker_index);
   longest_callback_time_ = std::max(longest_callback_time_, overhead.get_charged_time());
-  Duration duration = scale_duration(overhead.get_charged_time(), get_slowdown());
-  bool is_batched = false;
-  if (job != nullptr && !is_halted_) {
-    is_batched = true;
-    job->prepare();
-    worker.job_cpu_time = Duration::zero();
-    for (bool has_part = true; has_part;) {
-      const bool is_measured = job->is_measured();
-      is_batched &= !is_measured;
-      const SimulatedTimeScope body;
-      job->run();
-      const bool is_charged = body.get_charged_time() > Duration::zero();
-      const Duration body_time =
-          scale_duration(is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(),
-                         profile_.task_slowdown * task_slowdown_ * get_slowdown());
-      const Duration measured_time = is_measured ? body_time : Duration::zero();
-      *worker.job_cpu_time += measured_time;
-      task_cpu_time_ += measured_time;
-      duration +=
-          body_time +
-          scale_duration(profile_.job_cpu_time + (is_measured ? profile_.task_overhead : Duration()), get_slowdown());
-      has_part = job->advance(measured_time);
-    }
+  worker.progress = {.duration = scale_duration(overhead.get_charged_time(), get_slowdown())};
+  const bool has_job = job != nullptr && !is_halted_;
+  if (has_job && call_listener_ != nullptr) {
+    worker.coroutine = std::make_unique<Coroutine>([this, &worker, job, listener = call_listener_] {
+      const HeapAccount::Scope heap_scope(&heap_account_);
+      const SimulatedTimeScope uncharged_scope;
+      CallSlot::get_for_this_thread().set_listener(listener);
+      run_job(worker, *job);
+    });
+    continue_job(worker);
+  } else {
+    if (has_job) run_job(worker, *job);
+    charge_worker_time(worker, worker.progress.duration);
   }
+  return has_job && !worker.coroutine && worker.progress.is_batched &&
+         worker.busy_until - timeline_.get_time() < profile_.job_batch_time;
+}
+
+void SimulatedCpu::run_job(Worker& worker, Job& job) {
+  JobProgress& progress = worker.progress;
+  worker.job_cpu_time = Duration::zero();
+  job.prepare();
+  for (bool has_part = true; has_part;) {
+    const bool is_measured = job.is_measured();
+    progress.is_batched &= !is_measured;
+    const SimulatedTimeScope body;
+    progress.part_scope = &body;
+    job.run();
+    progress.part_scope = nullptr;
+    const bool is_charged = body.get_charged_time() > Duration::zero();
+    const Duration body_time =
+        scale_duration(is_measured && !is_charged ? profile_.default_task_time : body.get_charged_time(),
+                       profile_.task_slowdown * task_slowdown_ * get_slowdown());
+    const Duration measured_time = is_measured ? body_time : Duration::zero();
+    *worker.job_cpu_time += measured_time;
+    task_cpu_time_ += measured_time;
+    progress.duration +=
+        body_time +
+        scale_duration(profile_.job_cpu_time + (is_measured ? profile_.task_overhead : Duration()), get_slowdown());
+    has_part = job.advance(measured_time);
+  }
+}
+
+void SimulatedCpu::continue_job(Worker& worker) {
+  running_worker_ = &worker;
+  if (worker.coroutine->resume()) worker.coroutine.reset();
+  running_worker_ = nullptr;
+  JobProgress& progress = worker.progress;
+  const Duration duration = std::max(get_job_duration(progress) - progress.charged_duration, Duration::zero());
+  progress.charged_duration += duration;
+  charge_worker_time(worker, duration);
+}
+
+Duration SimulatedCpu::get_job_duration(const JobProgress& progress) const {
+  if (progress.part_scope == nullptr) return progress.duration;
+  return progress.duration + scale_duration(progress.part_scope->get_charged_time(),
+                                            profile_.task_slowdown * task_slowdown_ * get_slowdown());
+}
+
+void SimulatedCpu::charge_worker_time(Worker& worker, Duration duration) {
   cpu_time_ += duration;
   const Duration elapsed = scale_duration(duration, 1 / (1 - profile_.background_cpu_fraction));
   worker.busy_until += elapsed;
   lost_time_ += elapsed - duration;
   worker.latest_end_time = worker.busy_until + kMaxStarvationTime + kMaxJobSlowdown * duration;
-  return is_batched && worker.busy_until - timeline_.get_time() < profile_.job_batch_time;
+}
+
+void SimulatedCpu::post_from_worker(std::function<void()> callback) {
+  if (is_halted_) return;
+  const Worker& worker = *running_worker_;
+  const Duration uncharged_time =
+      std::max(get_job_duration(worker.progress) - worker.progress.charged_duration, Duration::zero());
+  timeline_.schedule_at(worker.busy_until + uncharged_time,
+                        [this, callback = std::move(callback)] { dispatch_callback(callback); });
+}
+
+void SimulatedCpu::block_worker(std::function<void(ResumeFunction)> request) {
+  Worker& worker = *running_worker_;
+  post_from_worker([this, &worker, request = std::move(request)] {
+    request([this, &worker](const std::string& error) {
+      worker.resume_error = error;
+      worker.busy_until = std::max(worker.busy_until, timeline_.get_time());
+      schedule_worker(&worker - workers_.data());
+    });
+  });
+  if (!is_halted_) worker.coroutine->suspend();
+  if (is_halted_) throw_error("the node has stopped");
+  if (!worker.resume_error.empty()) throw Error(worker.resume_error);
+}
+
+void SimulatedCpu::abort_blocked_jobs() {
+  NUDGE_CHECK(is_halted_);
+  for (Worker& worker : workers_) {
+    if (worker.coroutine) continue_job(worker);
+  }
 }
 
 void SimulatedCpu::stop_execution() {

@@ -7,9 +7,11 @@
 #include <optional>
 #include <vector>
 
+#include "base/simulated_time.h"
 #include "platform/clock.h"
 #include "platform/executor.h"
 #include "platform/worker_monitor.h"
+#include "simulator/coroutine.h"
 #include "simulator/event_queue.h"
 #include "simulator/hardware_profile.h"
 #include "simulator/heap_account.h"
@@ -36,6 +38,9 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   void set_job_source(JobSource& source) override { source_ = &source; }
   void wake_worker() override;
   bool run_under_node_lock(Duration timeout, absl::FunctionRef<void()> function) override;
+  void set_call_listener(CallListener* listener) override { call_listener_ = listener; }
+  void post_from_worker(std::function<void()> callback) override;
+  void block_worker(std::function<void(ResumeFunction)> request) override;
 
   [[nodiscard]] bool are_all_workers_awake() const override { return awake_count_ == workers_.size(); }
   [[nodiscard]] WorkerTimes measure_worker_times() const override;
@@ -58,6 +63,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
 
   /// Nothing runs after the current callback.
   void stop_execution();
+  /// After stop_execution, and before the job source is destroyed: makes block_worker throw, and ends those jobs.
+  void abort_blocked_jobs();
   [[nodiscard]] bool is_halted() const { return is_halted_; }
   /// True inside a callback, a job or a call to the job source.
   [[nodiscard]] bool is_executing() const { return is_executing_; }
@@ -72,12 +79,21 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
     TimePoint deadline;
     std::function<void()> callback;
   };
+  struct JobProgress {
+    Duration duration{};          ///< Of the finished parts.
+    Duration charged_duration{};  ///< How much of the job has been added to Worker::busy_until.
+    const SimulatedTimeScope* part_scope = nullptr;
+    bool is_batched = true;
+  };
   struct Worker {
     bool is_awake = false;
     bool is_suspended = false;             ///< Its event came due during a pause.
     std::optional<Duration> job_cpu_time;  ///< Set while it has a job.
     Duration busy_until{};
     Duration latest_end_time{};  ///< Preemption delays the job no further.
+    JobProgress progress;
+    std::unique_ptr<Coroutine> coroutine;  ///< Of an unfinished job that started with a call listener.
+    std::string resume_error;
   };
 
   [[nodiscard]] double get_slowdown() const;
@@ -97,6 +113,11 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   void run_worker(std::size_t worker_index);
   /// Completes the worker's job and starts the next. Returns true if that one may complete in the same event.
   bool advance_worker(std::size_t worker_index);
+  void run_job(Worker& worker, Job& job);
+  /// Runs the worker's coroutine until it blocks or ends.
+  void continue_job(Worker& worker);
+  [[nodiscard]] Duration get_job_duration(const JobProgress& progress) const;
+  void charge_worker_time(Worker& worker, Duration duration);
 
   Timeline& timeline_;
   const HardwareProfile& profile_;
@@ -122,6 +143,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   absl::flat_hash_map<TimerId, PendingTimer> timers_;
   TimerId last_timer_id_;
   JobSource* source_ = nullptr;
+  CallListener* call_listener_ = nullptr;
+  Worker* running_worker_ = nullptr;  ///< Whose coroutine runs.
   std::vector<Worker> workers_;
   std::size_t awake_count_ = 0;
   std::size_t preemption_count_ = 0;

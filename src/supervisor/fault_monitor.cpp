@@ -32,7 +32,6 @@ FaultMonitor::FaultMonitor(const NodeConfig& config, const Workload& workload, P
       workers_(host.get_executor().get_worker_count()),
       tick_timer_(host.get_event_loop(), [this] { handle_tick(); }),
       relay_(node, secret),
-      fatal_task_detector_(*workload.application, host, node, [this] { return read_incident_log(); }),
       crash_reporter_(std::in_place, [this](const CallFault& fault) { handle_fault(fault); }) {
   node.add_observer(*this);
 }
@@ -57,7 +56,6 @@ void FaultMonitor::on_view(const ViewPointer& view) {
                           .epoch = view->get_epoch(),
                           .step = view->get_base_step() + 1};
   }
-  fatal_task_detector_.on_view(view);
   if (!tick_timer_.is_pending()) {
     tick_timer_.start(kMonitorTickInterval);
     // The previous image may have been unable to.
@@ -67,7 +65,6 @@ void FaultMonitor::on_view(const ViewPointer& view) {
 }
 
 void FaultMonitor::on_commit(const CommitRecord& commit) {
-  fatal_task_detector_.on_commit();
   const std::lock_guard guard(reporter_mutex_);
   incident_template_.step = commit.step + 1;
 }
@@ -128,7 +125,6 @@ void FaultMonitor::handle_tick() {
   // The NodeSupervisor ends the process, after the archive is complete.
   if (state_.end_status) return;
   if (phase_ == Phase::kLeaving) return leave_if_due();
-  if (fatal_task_detector_.is_delaying_task()) return;
   update_stalled_times();
   phase_ == Phase::kOverdue ? check_overdue_job() : check_for_overdue_job();
 }

@@ -7,8 +7,8 @@
 
 #include "invocation/node_config.h"
 #include "node/incident_log.h"
+#include "node/node.h"
 #include "platform/crash_reporter.h"
-#include "supervisor/fatal_task_detector.h"
 #include "supervisor/incident_relay.h"
 #include "supervisor/process_state.h"
 #include "transport/host.h"
@@ -72,7 +72,6 @@ class FaultMonitor final : public NodeObserver {
   Duration remaining_time_{};  ///< Until the node leaves.
   Timer tick_timer_;
   IncidentRelay relay_;
-  FatalTaskDetector fatal_task_detector_;
 
   // The reporter's thread has its own copies, because the holder of the node lock may be deadlocked.
   mutable std::mutex reporter_mutex_;

@@ -215,6 +215,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   options.control.scale_claim = start.scale_claim;
   if (start.is_scale_assumed) options.control.adopt_scale = [&](const ScaleClaim& claim) { start.scale_claim = claim; };
   options.origin_source = &source;
+  options.first_epoch = state.first_epoch;
   options.control.open_origin = std::bind_front(&NodeSource::open_origin, &source);
   options.control.name = config.name;
   options.control.address = config.advertised_address;

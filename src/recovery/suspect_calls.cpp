@@ -1,4 +1,4 @@
-#include "supervisor/suspect_calls.h"
+#include "recovery/suspect_calls.h"
 
 #include <algorithm>
 
@@ -21,16 +21,26 @@ void SuspectCalls::add_loss(Loss loss) {
   ++uncommitted_loss_count_;
 }
 
+void SuspectCalls::add_lost_loans(const std::vector<ActivationId>& activations) {
+  lost_loans_.insert(activations.begin(), activations.end());
+}
+
 void SuspectCalls::on_commit(Step step) {
+  std::erase_if(lost_loans_, [&](ActivationId id) { return id.step <= step; });
+  lost_calls_.erase(lost_calls_.begin(), lost_calls_.upper_bound(step));
   std::erase_if(losses_, [&](const Loss& loss) { return loss.step + kSuspectExtraStepCount <= step; });
   uncommitted_loss_count_ = 0;
 }
 
-bool SuspectCalls::contains_call(const Application& application, ActivationId id, bool is_lendable) const {
-  if (!has_suspects()) return false;
+bool SuspectCalls::contains_call(const Application& application, ActivationId id,
+                                 absl::FunctionRef<std::string()> describe_call) const {
+  if (lost_loans_.contains(id)) return true;
+  if (const auto calls = lost_calls_.find(id.step);
+      calls != lost_calls_.end() && calls->second.contains(describe_call()))
+    return true;
+  if (losses_.size() < kMinLossCount) return false;
   // A fatal call blocks the commit. The rules below miss it if this node lags, or has missed a table.
   if (uncommitted_loss_count_ > kMinLossCount) return id.step <= losses_.back().step + kSuspectExtraStepCount;
-  if (is_lendable && id.step <= losses_.back().step) return true;
   const auto has_lost_patch = [&](const Loss& loss) { return has_lost_owner(loss, application, id); };
   return std::cmp_greater_equal(std::ranges::count_if(losses_, has_lost_patch), kMinLossCount);
 }

@@ -1,0 +1,170 @@
+#include "node/fatal_task_detector.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "graph/application_call.h"
+
+namespace nudge {
+namespace {
+
+constexpr std::size_t kWitnessCount = 2;
+
+}  // namespace
+
+struct FatalTaskDetector::Announcement {
+  static constexpr MessageTraits kTraits{Protocol::kDeadlock, 5, Lane::kControl, MessageScope::kAlways};
+  std::uint64_t serial = 0;
+  RunningCall call;
+  NUDGE_FIELDS(serial, call)
+};
+
+struct FatalTaskDetector::AnnouncementReply {
+  static constexpr MessageTraits kTraits{Protocol::kDeadlock, 6, Lane::kControl, MessageScope::kAlways};
+  std::uint64_t serial = 0;
+  NUDGE_FIELDS(serial)
+};
+
+FatalTaskDetector::FatalTaskDetector(const EngineContext& context, const RecoveryTimeouts& timeouts, Epoch first_epoch)
+    : context_(context), timeouts_(timeouts), first_epoch_(first_epoch) {
+  context.messenger.subscribe<Announcement>([this](NodeId sender, Announcement message) {
+    if (message.call.description.empty()) return void(running_calls_[sender].erase(message.serial));
+    running_calls_[sender][message.serial] = std::move(message.call);
+    context_.messenger.send(sender, AnnouncementReply{message.serial});
+  });
+  context.messenger.subscribe<AnnouncementReply>([this](NodeId, AnnouncementReply reply) {
+    const auto own = own_calls_.find(reply.serial);
+    if (own != own_calls_.end() && !own->second.witnesses.empty()) release_call(reply.serial, {});
+  });
+}
+
+void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former_table) {
+  if (first_epoch_ == Epoch{}) first_epoch_ = view->get_epoch();
+  std::set<NodeId> lost_ids;
+  if (view_) {
+    const IncidentLog log = read_incident_log();
+    for (const Member& member : view_->get_members()) {
+      if (!view->find_rank(member.id) && !member.is_draining && !log.has_reported_fault(member.id))
+        lost_ids.insert(member.id);
+    }
+    // A single loss is usually the fault of a machine.
+    if (suspect_calls_.get_loss_count() + lost_ids.size() > 1) {
+      for (const Member& member : view_->get_members()) {
+        if (lost_ids.contains(member.id)) publish_calls_of(member, log);
+      }
+    }
+  }
+  view_ = view;
+  std::erase_if(running_calls_, [&](const auto& entry) { return !view->find_rank(entry.first); });
+  const std::size_t rank = view->find_rank(context_.messenger.get_self()).value_or(0);
+  witnesses_.clear();
+  for (std::size_t offset = 1; offset < view->get_size() && offset <= kWitnessCount; ++offset)
+    witnesses_.push_back(view->get_id((rank + offset) % view->get_size()));
+  on_status_change();
+  if (lost_ids.empty()) return;
+  last_loss_time_ = context_.platform.clock.get_time();
+  if (suspect_calls_.get_loss_count() > 1) next_start_time_ = last_loss_time_ + timeouts_.incident_publication;
+  const Step step = std::max(context_.counters.computed_step, view->get_base_step() + 1);
+  update_suspects([&](SuspectCalls& calls) { calls.add_loss({std::move(lost_ids), former_table, step}); });
+}
+
+void FatalTaskDetector::on_commit(Step step) {
+  if (suspect_calls_.get_loss_count() == 0 && !suspect_calls_.has_suspects()) return;
+  update_suspects([&](SuspectCalls& calls) { calls.on_commit(step); });
+}
+
+void FatalTaskDetector::on_status_change() {
+  if (!view_) return;
+  for (const Incident& loss : read_incident_log().list_open_losses())
+    update_suspects([&](SuspectCalls& calls) { calls.add_lost_call(loss.step, loss.task); });
+}
+
+void FatalTaskDetector::add_lost_loans(const std::vector<ActivationId>& activations) {
+  if (!activations.empty()) update_suspects([&](SuspectCalls& calls) { calls.add_lost_loans(activations); });
+}
+
+void FatalTaskDetector::update_suspects(absl::FunctionRef<void(SuspectCalls&)> function) {
+  const std::lock_guard guard(mutex_);
+  function(suspect_calls_);
+  context_.platform.executor.set_call_listener(suspect_calls_.has_suspects() ? this : nullptr);
+}
+
+IncidentLog FatalTaskDetector::read_incident_log() const {
+  return {context_.control.get_variables(), *view_, context_.control.get_status().committed_step, first_epoch_};
+}
+
+void FatalTaskDetector::publish_calls_of(const Member& lost_member, const IncidentLog& log) {
+  std::vector<Incident> incidents = log.list_incidents_of(lost_member.name);
+  // The other witness may have been first.
+  std::erase_if(incidents, [&](const Incident& incident) {
+    return incident.kind == Incident::Kind::kLoss && incident.node_id == lost_member.id;
+  });
+  const std::size_t former_count = incidents.size();
+  for (const auto& [serial, call] : running_calls_[lost_member.id]) {
+    incidents.push_back({.kind = Incident::Kind::kLoss,
+                         .node_name = lost_member.name,
+                         .node_id = lost_member.id,
+                         .epoch = view_->get_epoch(),
+                         .step = call.step,
+                         .task = call.description,
+                         .cause = "was running when its node was lost, as by SIGKILL from the out-of-memory killer,"});
+    context_.platform.process.log(LogLevel::kWarning, incidents.back().format_message());
+  }
+  if (incidents.size() > former_count)
+    context_.control.set_variable(kIncidentVariablePrefix + lost_member.name, encode_incidents(incidents));
+}
+
+std::uint64_t FatalTaskDetector::on_call_begin(const ApplicationCall& call) {
+  const auto describe_call = [&] { return call.describe_call(context_.application, true); };
+  if (const std::shared_lock guard(mutex_);
+      !suspect_calls_.contains_call(context_.application, {call.state.get_id(), call.get_step()}, describe_call))
+    return 0;
+  const std::uint64_t serial = ++last_serial_;
+  context_.platform.executor.block_worker(
+      [this, serial, running = RunningCall{call.get_step(), describe_call()}](Executor::ResumeFunction resume_worker) {
+        own_calls_[serial] = {.call = running, .resume_worker = std::move(resume_worker)};
+        announce_call(serial);
+      });
+  return serial;
+}
+
+void FatalTaskDetector::on_call_end(std::uint64_t serial) {
+  context_.platform.executor.post_from_worker([this, serial] {
+    context_.messenger.send_to_all(own_calls_.extract(serial).mapped().witnesses, Announcement{serial});
+  });
+}
+
+void FatalTaskDetector::announce_call(std::uint64_t serial) {
+  OwnCall& own = own_calls_.at(serial);
+  Clock& clock = context_.platform.clock;
+  const TimePoint now = clock.get_time();
+  const auto announce_at = [&](TimePoint time) {
+    own.timer = clock.start_timer(time - now, [this, serial] { announce_call(serial); });
+  };
+  if (now < next_start_time_) return announce_at(next_start_time_);
+  const IncidentLog log = read_incident_log();
+  const Duration delay = log.compute_retry_delay(own.call.description);
+  if (now < last_loss_time_ + delay) {
+    context_.platform.process.log(
+        LogLevel::kWarning, fmt::format("{} is delayed by {} s, because several nodes were lost while they ran it",
+                                        own.call.description, to_seconds(delay)));
+    return announce_at(last_loss_time_ + delay);
+  }
+  // A node that was paused or restarted has had the delay to return.
+  if (const std::string losses = log.describe_lasting_losses(own.call.description); !losses.empty())
+    return release_call(serial, losses);
+  // The end goes to the same members, even in a later epoch.
+  own.witnesses = witnesses_;
+  context_.messenger.send_to_all(own.witnesses, Announcement{serial, own.call});
+  own.timer = clock.start_timer(timeouts_.announcement, [this, serial] { release_call(serial, {}); });
+}
+
+void FatalTaskDetector::release_call(std::uint64_t serial, const std::string& refusal) {
+  OwnCall& own = own_calls_.at(serial);
+  if (!own.resume_worker) return;
+  context_.platform.clock.cancel_timer(own.timer);
+  std::exchange(own.resume_worker, {})(refusal);
+  if (!refusal.empty()) own_calls_.erase(serial);
+}
+
+}  // namespace nudge

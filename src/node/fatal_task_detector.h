@@ -1,0 +1,73 @@
+// Finds the task or other callback that ends its node without a report, as one that causes SIGKILL does.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <shared_mutex>
+#include <vector>
+
+#include "engine/engine_context.h"
+#include "node/incident_log.h"
+#include "recovery/recovery_timeouts.h"
+#include "recovery/suspect_calls.h"
+
+namespace nudge {
+
+/// Each node announces its SuspectCalls to two other members, the *witnesses*, before they run. Those add the running
+/// calls of a lost member to the IncidentLog.
+class FatalTaskDetector final : private CallListener {
+ public:
+  /// Incidents before `first_epoch` are ignored. Zero stands for the epoch of the first view.
+  FatalTaskDetector(const EngineContext& context, const RecoveryTimeouts& timeouts, Epoch first_epoch);
+
+  /// `former_table` is the last of the previous epoch.
+  void on_view(const ViewPointer& view, const TileTable& former_table);
+  void on_commit(Step step);
+  void on_status_change();
+  /// Tasks of these activations were lent to a node that has failed, and will run on this one.
+  void add_lost_loans(const std::vector<ActivationId>& activations);
+
+ private:
+  struct Announcement;
+  struct AnnouncementReply;
+  struct RunningCall {
+    Step step;
+    std::string description;  ///< Empty once the call has ended.
+    NUDGE_FIELDS(step, description)
+  };
+  /// A call of this node, from its announcement to its end.
+  struct OwnCall {
+    RunningCall call;
+    std::vector<NodeId> witnesses;
+    Executor::ResumeFunction resume_worker;  ///< Empty once it has been called.
+    TimerId timer;
+  };
+
+  // On the workers.
+  [[nodiscard]] std::uint64_t on_call_begin(const ApplicationCall& call) override;
+  void on_call_end(std::uint64_t serial) override;
+
+  void announce_call(std::uint64_t serial);
+  /// The call fails with `refusal` instead of running, unless that is empty.
+  void release_call(std::uint64_t serial, const std::string& refusal);
+  void publish_calls_of(const Member& lost_member, const IncidentLog& log);
+  [[nodiscard]] IncidentLog read_incident_log() const;
+  /// Calls `function` on `suspect_calls_`, and listens to the workers' calls only while it may contain one.
+  void update_suspects(absl::FunctionRef<void(SuspectCalls&)> function);
+
+  const EngineContext& context_;
+  RecoveryTimeouts timeouts_;
+  Epoch first_epoch_;
+  ViewPointer view_;
+  std::vector<NodeId> witnesses_;
+  std::map<std::uint64_t, OwnCall> own_calls_;                            ///< By serial.
+  std::map<NodeId, std::map<std::uint64_t, RunningCall>> running_calls_;  ///< By node and serial.
+  TimePoint last_loss_time_;
+  TimePoint next_start_time_;
+
+  std::atomic<std::uint64_t> last_serial_ = 0;
+  std::shared_mutex mutex_;
+  SuspectCalls suspect_calls_;  ///< Changes under the node lock and `mutex_`.
+};
+
+}  // namespace nudge
