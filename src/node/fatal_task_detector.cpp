@@ -77,6 +77,12 @@ void FatalTaskDetector::on_status_change() {
   if (!view_) return;
   for (const Incident& loss : read_incident_log().list_open_losses())
     update_suspects([&](SuspectCalls& calls) { calls.add_lost_call(loss.step, loss.task); });
+  // The witnesses have sent their incidents before their part of the recovery.
+  if (next_start_time_ == TimePoint{} || context_.control.get_status().state != RunState::kRunning) return;
+  next_start_time_ = {};
+  for (auto& [serial, own] : own_calls_) {
+    if (own.witnesses.empty()) schedule_announcement(serial, context_.platform.clock.get_time());
+  }
 }
 
 void FatalTaskDetector::add_lost_loans(const std::vector<ActivationId>& activations) {
@@ -134,21 +140,25 @@ void FatalTaskDetector::on_call_end(std::uint64_t serial) {
   });
 }
 
+void FatalTaskDetector::schedule_announcement(std::uint64_t serial, TimePoint time) {
+  Clock& clock = context_.platform.clock;
+  TimerId& timer = own_calls_.at(serial).timer;
+  clock.cancel_timer(timer);
+  timer = clock.start_timer(time - clock.get_time(), [this, serial] { announce_call(serial); });
+}
+
 void FatalTaskDetector::announce_call(std::uint64_t serial) {
   OwnCall& own = own_calls_.at(serial);
   Clock& clock = context_.platform.clock;
   const TimePoint now = clock.get_time();
-  const auto announce_at = [&](TimePoint time) {
-    own.timer = clock.start_timer(time - now, [this, serial] { announce_call(serial); });
-  };
-  if (now < next_start_time_) return announce_at(next_start_time_);
+  if (now < next_start_time_) return schedule_announcement(serial, next_start_time_);
   const IncidentLog log = read_incident_log();
   const Duration delay = log.compute_retry_delay(own.call.description);
   if (now < last_loss_time_ + delay) {
     context_.platform.process.log(
         LogLevel::kWarning, fmt::format("{} is delayed by {} s, because several nodes were lost while they ran it",
                                         own.call.description, to_seconds(delay)));
-    return announce_at(last_loss_time_ + delay);
+    return schedule_announcement(serial, last_loss_time_ + delay);
   }
   // A node that was paused or restarted has had the delay to return.
   if (const std::string losses = log.describe_lasting_losses(own.call.description); !losses.empty())

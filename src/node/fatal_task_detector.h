@@ -47,6 +47,7 @@ class FatalTaskDetector final : private CallListener {
   [[nodiscard]] std::uint64_t on_call_begin(const ApplicationCall& call) override;
   void on_call_end(std::uint64_t serial) override;
 
+  void schedule_announcement(std::uint64_t serial, TimePoint time);
   void announce_call(std::uint64_t serial);
   /// The call fails with `refusal` instead of running, unless that is empty.
   void release_call(std::uint64_t serial, const std::string& refusal);
@@ -63,7 +64,7 @@ class FatalTaskDetector final : private CallListener {
   std::map<std::uint64_t, OwnCall> own_calls_;                            ///< By serial.
   std::map<NodeId, std::map<std::uint64_t, RunningCall>> running_calls_;  ///< By node and serial.
   TimePoint last_loss_time_;
-  TimePoint next_start_time_;
+  TimePoint next_start_time_;  ///< Suspect calls wait for this, or for the end of the recovery.
 
   std::atomic<std::uint64_t> last_serial_ = 0;
   std::shared_mutex mutex_;

@@ -14,7 +14,7 @@ struct RecoveryTimeouts {
   Duration read_retry_interval = std::chrono::seconds(1);
   /// A suspect call runs unannounced if no witness has replied by then. See FatalTaskDetector.
   Duration announcement = std::chrono::milliseconds(500);
-  /// After a loss, for the witnesses to log its calls before one of them ends another node.
+  /// After a loss, the longest wait for the witnesses to log its calls before one of them ends another node.
   Duration incident_publication = std::chrono::seconds(1);
 };
 

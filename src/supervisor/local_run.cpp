@@ -103,7 +103,8 @@ ExitCode run_local_cluster(const LocalRunOptions& arguments, const ApplicationFa
   RunStatus status;
   std::optional<std::string> exit_failure;
   {
-    RunFollower follower(workload.final_step, nodes);
+    RunFollower follower(workload.final_step, nodes,
+ options.process.wall_time_s > 0 || options.process.max_pause_s > 0);
     const std::optional<RunStatus> reported_status =
         follower.follow_nodes(secret_file, endpoint_file, [&] { claim_run_directory(options.directory); });
     const bool is_complete =

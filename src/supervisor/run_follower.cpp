@@ -46,7 +46,8 @@ void install_stop_handlers() {
 
 bool is_abort_requested() { return interrupt_count >= 2; }
 
-RunFollower::RunFollower(Step final_step, LocalCluster& nodes) : final_step_(final_step), nodes_(nodes) {
+RunFollower::RunFollower(Step final_step, LocalCluster& nodes, bool has_time_limit)
+    : final_step_(final_step), nodes_(nodes), has_time_limit_(has_time_limit) {
   print_commit_ = [this](const CommitRecord& commit) {
     if (is_history_gap(commit)) {
       display_.show_message(fmt::format("{}{}", kWarningPrefix, describe_history_gap(commit)));
@@ -163,6 +164,7 @@ void RunFollower::report_deaths() {
     if (code && !is_clean && !has_formed_) throw Error(node->describe_exit());
     if (!is_clean && !is_stopping_) display_.show_message(node->describe_exit());
     if (!is_clean && !node->is_killed()) last_failure_ = node->describe_exit();
+    is_stopping_ |= has_time_limit_ && code == static_cast<int>(ExitCode::kResumable);
     has_node_ended_itself_ = !node->is_killed();
   }
 }

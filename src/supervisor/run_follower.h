@@ -21,7 +21,8 @@ void install_stop_handlers();
 /// Prints the steps, the progress and the deaths of nodes, until the run has ended.
 class RunFollower {
  public:
-  RunFollower(Step final_step, LocalCluster& nodes);
+  /// `has_time_limit` is true if the nodes stop by themselves, for --wall-time or --max-pause.
+  RunFollower(Step final_step, LocalCluster& nodes, bool has_time_limit);
 
   /// Returns nothing if the nodes were gone before they reported the end. Calls `on_running` once, if the run begins.
   [[nodiscard]] std::optional<RunStatus> follow_nodes(const std::filesystem::path& secret_file,
@@ -39,6 +40,7 @@ class RunFollower {
 
   Step final_step_;
   LocalCluster& nodes_;
+  bool has_time_limit_;
   std::string secret_;  ///< Set by follow_nodes.
   ProgressDisplay display_;
   Step next_step_{1};
