@@ -97,3 +97,28 @@ def test_a_running_cluster_serves_a_recomputation(start_cluster, data_directory,
     run_program(NUDGE, "export", "--connect", cluster.nodes[0]["address"], "--secret-file", data_directory / "secret",
                 "--step", 6, "--recompute", "--workload", SMALL_WORKLOAD, "--output", tmp_path / "step")
     assert (tmp_path / "step").read_bytes() == export_reference(SMALL_WORKLOAD, 3, 6, tmp_path / "expected")
+
+
+def recompute_on_cluster(source, step, directory, *options, expected_code=0):
+    return run_program(PROGRAM, "run", *OVERRIDES, "--nodes", 5, "--from", source, "--recompute", step,
+                       "--data-dir", directory / "cluster", "--archive", directory / "archive", *options,
+                       expected_code=expected_code)
+
+
+@pytest.mark.parametrize(("location", "step", "expected_steps"), [
+    ("archive", 6, [3, 6]), ("cluster", 4, [1, 2, 3, 4, 5, 6]), ("archive", 11, [10, 11, 12]), ("archive", 20, [20])])
+def test_cluster_recomputes_a_step(run_directory, tmp_path, location, step, expected_steps):
+    result = recompute_on_cluster(run_directory / location, step, tmp_path)
+    assert [int(line.split()[1]) for line in result.stdout.splitlines() if line.startswith("step")] == expected_steps
+    run_program(PROGRAM, "export", "--archive", tmp_path / "archive", "--step", step, "--output", tmp_path / "step")
+    assert (tmp_path / "step").read_bytes() == (run_directory / f"{step:06}").read_bytes()
+
+
+@pytest.mark.parametrize(("step", "options", "expected_message"), [
+    (11, ["--set", "rate=0.5"], "input.rate"),
+    (21, [], "no commit at or after it"),
+    (11, ["--steps", 15], "--recompute 11 needs --steps 12"),
+    (9, ["--from-step", 9], "--from-step 9 is not before --recompute 9")])
+def test_cluster_refuses_another_recomputation(run_directory, tmp_path, step, options, expected_message):
+    result = recompute_on_cluster(run_directory / "archive", step, tmp_path, *options, expected_code=1)
+    assert expected_message in result.stderr

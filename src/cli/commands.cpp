@@ -197,6 +197,12 @@ void add_source_options(CLI::App& command, SourceOptions& options) {
       ->needs(directories);
 }
 
+void add_recompute_option(CLI::App& command, RecomputationOptions& options) {
+  command.add_option("--recompute", options.step, "Compute this step of --from again, check it, keep it and stop")
+      ->check(require_integer(1))
+      ->needs("--from");
+}
+
 void add_shard_option(CLI::App& command, Shard& shard) {
   command.add_option("--shard", "I/N: only part I, from 0, of N equal parts of the patches")
       ->expected(1)

@@ -54,6 +54,8 @@ void add_run_options(CLI::App& command, RunOptions& options);
 void add_cluster_options(CLI::App& command, ClusterLocation& location);
 /// --from and --from-step.
 void add_source_options(CLI::App& command, SourceOptions& options);
+/// After add_source_options.
+void add_recompute_option(CLI::App& command, RecomputationOptions& options);
 void add_shard_option(CLI::App& command, Shard& shard);
 /// Adds --format, --box, --level, --field and --output, and returns the last.
 CLI::Option* add_export_options(CLI::App& command, ExportTarget& target);

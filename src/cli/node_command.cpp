@@ -8,6 +8,7 @@ namespace {
 void bind_options(CLI::App& command, NodeConfig& config) {
   add_run_options(command, config.run);
   add_source_options(command, config.run.source);
+  add_recompute_option(command, config.run.recomputation);
   command.get_option("--nodes")->description("The number of nodes to wait for; by default the length of --join");
   command.get_option("--workers")->each([&config](const std::string&) { config.has_worker_count = true; });
   command.add_option("--default-scale", config.default_scale, "The --scale of a new run; a resume ignores it")

@@ -11,6 +11,7 @@ constexpr std::int64_t kMaxLocalNodeCount = 4096;
 void bind_options(CLI::App& command, LocalRunOptions& options) {
   add_run_options(command, options.run);
   add_source_options(command, options.run.source);
+  add_recompute_option(command, options.run.recomputation);
   command.get_option("--nodes")->check(require_integer(1, kMaxLocalNodeCount));
   command.add_option("--data-dir", options.directory, "Holds all nodes' directories; an existing run is resumed")
       ->required();

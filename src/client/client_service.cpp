@@ -185,6 +185,8 @@ StatusReply ClientService::build_status(const StatusRequest& request) {
   if (!has_ended(reply.status.state)) {
     reply.task_warnings = IncidentLog(reply.variables, *view_, reply.status.committed_step).list_warnings();
     std::ranges::move(list_health_warnings(*view_), std::back_inserter(reply.task_warnings));
+    if (std::string shortage = control.describe_voter_shortage(); !shortage.empty())
+      reply.task_warnings.push_back(std::move(shortage));
   }
   // A recovery waits for the workers too.
   const bool is_active = reply.status.state == RunState::kRunning || reply.status.state == RunState::kRecovering;

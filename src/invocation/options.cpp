@@ -9,6 +9,7 @@
 #include "platform/file_system_info.h"
 #include "platform/linux_process.h"
 #include "platform/memory_limit.h"
+#include "recovery/recomputation.h"
 #include "storage/segment_format.h"
 
 namespace nudge {
@@ -94,8 +95,11 @@ std::vector<std::string> format_run_arguments(const RunOptions& options) {
   add_option("--nodes", options.node_count);
   add_option("--workers", options.worker_count);
   add_option("--memory-budget-mib", options.memory_budget_mib, options.memory_budget_mib > 0);
-  for (const std::filesystem::path& directory : options.source.directories) add_option("--from", directory.string());
-  add_option("--from-step", options.source.step.value_or(0), options.source.step.has_value());
+  const RecomputationOptions& recomputation = options.recomputation;
+  const SourceOptions& source = recomputation.step ? recomputation.source : options.source;
+  for (const std::filesystem::path& directory : source.directories) add_option("--from", directory.string());
+  add_option("--from-step", source.step.value_or(0), source.step.has_value());
+  add_option("--recompute", recomputation.step.value_or(0), recomputation.step.has_value());
   for (const auto& [name, value] : format_settings(options)) {
     add_option("--" + name, value, !value.empty());
     add_option("--reset", name, value.empty() && options.settings.named.contains(name));
@@ -113,6 +117,11 @@ NodeOptions build_node_options(const RunOptions& options, const Workload& worklo
   node.control.expected_node_count = options.node_count;
   node.control.run_identity = identity.run;
   node.control.invocation_identity = identity.invocation;
+  if (const std::vector<CommitRecord>& commits = options.recomputation.commits; !commits.empty()) {
+    node.control.check_commit = std::bind_front(compare_with_history, commits);
+    // A node without the option would not check the commits that it proposes.
+    node.control.invocation_identity["--recompute"] = format_hex(commits.back().digest);
+  }
   node.control.input_file_variables = identity.input_file_variables;
   node.control.settings = {.final_step = workload.final_step,
                            .commit_interval = options.workload.commit_interval,

@@ -35,6 +35,13 @@ struct SourceOptions {
   std::optional<std::uint64_t> step;
 };
 
+/// --recompute of `run` and `node`. See plan_cluster_recomputation.
+struct RecomputationOptions {
+  std::optional<std::uint64_t> step;
+  SourceOptions source;               ///< As given, while RunOptions::source becomes the state to start from.
+  std::vector<CommitRecord> commits;  ///< Of the source, which the run must reproduce. Ascending.
+};
+
 /// How nodes compute it. For `run`, `node` and `simulate`.
 struct RunOptions {
   WorkloadOptions workload;
@@ -49,6 +56,7 @@ struct RunOptions {
   std::uint64_t memory_budget_mib = 0;  ///< Zero is no limit.
   SettingsRequest settings;             ///< The members above that the run stores. See setting_options.h.
   SourceOptions source;
+  RecomputationOptions recomputation;
 };
 
 /// An application and the values it was created from.

@@ -10,6 +10,7 @@
 #include "membership/join_client.h"
 #include "membership/root_role.h"
 #include "membership/shutdown.h"
+#include "membership/voter_plan.h"
 
 namespace nudge {
 namespace {
@@ -87,6 +88,11 @@ class ReplicatedControlPlane final : public ControlPlane {
     return tree_.is_current() && tree_.get_route().root.state != RootState::kPaused;
   }
 
+  [[nodiscard]] std::string describe_voter_shortage() const override {
+    if (!state_ || !state_->has_epoch_in_generation()) return {};
+    return nudge::describe_voter_shortage(state_->configuration, *state_->members);
+  }
+
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
@@ -136,7 +142,10 @@ class ReplicatedControlPlane final : public ControlPlane {
     return history_service_.get_verification_time();
   }
 
-  void propose_commit(Epoch epoch, CommitRecord commit) override { requests_.submit_commit(epoch, std::move(commit)); }
+  void propose_commit(Epoch epoch, CommitRecord commit) override {
+    const std::string error = options_.check_commit ? options_.check_commit(commit) : "";
+    error.empty() ? requests_.submit_commit(epoch, std::move(commit)) : report_failure(error);
+  }
   void propose_reductions(Epoch epoch, std::vector<ReductionResult> results) override {
     requests_.submit_command("reductions", AppendReductions{epoch, std::move(results)});
   }
@@ -198,13 +207,18 @@ class ReplicatedControlPlane final : public ControlPlane {
     requests_.handle_tick();
     root_.handle_tick(detector_.get_delay_margin());
     update_pause_reason();
-    history_service_.handle_tick();
-    replica_.write_sync_mark();
     replica_.report_disk_failure();
-    join_client_.update_log_stamp();
-    if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
+    // On a slow disk, each of these writes would delay the next entry by a sync.
+    if (!state_ || !replica_.is_changing_members(*state_, options_.timeouts.tick)) write_control_files();
     notify_observer();
     shutdown_.handle_tick();
+  }
+
+  void write_control_files() {
+    history_service_.handle_tick();
+    replica_.write_sync_mark();
+    join_client_.update_log_stamp();
+    if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
   }
 
   void handle_server_change() {

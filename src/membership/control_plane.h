@@ -57,6 +57,8 @@ struct ControlOptions {
   /// Optional. Makes `variables` keep the steps at which nodes have ended without a log.
   std::function<void(const EndMarks&, Step committed_step, std::map<std::string, std::string>& variables)>
       keep_end_steps;
+  /// Optional. A proposed commit for which it returns an error is not logged, and fails the run.
+  std::function<std::string(const CommitRecord&)> check_commit;
   /// Optional. A lower bound of LogHead::acknowledged_step.
   std::function<Step(const ReplicatedState&)> find_retained_step;
   /// The caller knows that no disk holds a run, so a majority of `expected_node_count` may found one.
@@ -150,6 +152,8 @@ class ControlPlane {
   [[nodiscard]] virtual RunStatus get_status() const = 0;
   /// False while the log can't acknowledge entries, as far as this node knows. The status hides that after the end.
   [[nodiscard]] virtual bool is_log_available() const = 0;
+  /// Empty unless the acknowledged voters tolerate fewer losses than the members could.
+  [[nodiscard]] virtual std::string describe_voter_shortage() const { return {}; }
   /// Valid from the first view, and constant within an epoch.
   [[nodiscard]] virtual const RunSettings& get_settings() const = 0;
   /// Passes the acknowledged commits from `first_step` on, at most `max_count`, without gaps. Passes none if this

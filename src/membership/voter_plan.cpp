@@ -52,6 +52,17 @@ const Member* find_candidate(const View& view, const Configuration& configuratio
   return best;
 }
 
+std::size_t count_member_voters(const Configuration& configuration, const MemberTable& members) {
+  return std::ranges::count_if(configuration, [&](const Server& server) {
+    return server.is_voter && members.find_member(server.id) != nullptr;
+  });
+}
+
+bool has_members_for_all_voters(const MemberTable& members) {
+  return std::cmp_greater_equal(std::ranges::count(members.get_view().get_members(), false, &Member::is_draining),
+                                kTargetVoterCount);
+}
+
 Configuration remove_server(Configuration configuration, NodeId id) {
   std::erase_if(configuration, [&](const Server& server) { return server.id == id; });
   return configuration;
@@ -161,9 +172,7 @@ class VoterPlanner {
   [[nodiscard]] bool is_needed(const Member& candidate) const {
     if (is_fit(candidate) || count_live_voters() < kMinNodeCount) return true;
     if (can_vote(candidate)) return working_voter_count_ < compute_required_voter_count();
-    return !candidate.is_draining && working_voter_count_ < kTargetVoterCount &&
-           std::cmp_greater_equal(std::ranges::count(members_.get_view().get_members(), false, &Member::is_draining),
-                                  kTargetVoterCount);
+    return !candidate.is_draining && working_voter_count_ < kTargetVoterCount && has_members_for_all_voters(members_);
   }
 
   /// An unfit standby stays while it is needed and there is no better one, and a degraded voter until it has a
@@ -175,11 +184,7 @@ class VoterPlanner {
     return !is_needed(member) || (candidate != nullptr && get_fitness(*candidate) > get_fitness(member));
   }
 
-  [[nodiscard]] std::size_t count_live_voters() const {
-    return std::count_if(configuration_.begin(), configuration_.end(), [this](const Server& server) {
-      return server.is_voter && members_.find_member(server.id) != nullptr;
-    });
-  }
+  [[nodiscard]] std::size_t count_live_voters() const { return count_member_voters(configuration_, members_); }
 
   /// Never the leader. Requires two voters that are members.
   [[nodiscard]] const Member* find_voter_in_fullest_domain() const {
@@ -221,6 +226,15 @@ Configuration choose_initial_voters(const View& members) {
     counts.add_voter(*member);
   }
   return voters;
+}
+
+std::string describe_voter_shortage(const Configuration& configuration, const MemberTable& members) {
+  const std::size_t voter_count = count_member_voters(configuration, members);
+  if (voter_count >= kTargetVoterCount || !has_members_for_all_voters(members)) return {};
+  return fmt::format(
+      "the log has {} of {} voters, because the other nodes have not synced it yet. Until then, the loss of 2 voters "
+      "with their disks pauses the run until `nudge recover`",
+      voter_count, kTargetVoterCount);
 }
 
 std::optional<Configuration> plan_voter_change(const Configuration& configuration, const MemberTable& members,

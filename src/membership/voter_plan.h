@@ -16,6 +16,9 @@ inline constexpr std::size_t kTargetVoterCount = 5;
 /// Up to kTargetVoterCount of `members`, in as many failure domains as possible and spread over the ranks.
 [[nodiscard]] Configuration choose_initial_voters(const View& members);
 
+/// A warning if fewer than kTargetVoterCount voters are members, although that many members are not draining.
+[[nodiscard]] std::string describe_voter_shortage(const Configuration& configuration, const MemberTable& members);
+
 struct VoterHealth {
   NodeId leader;
   std::function<bool(NodeId)> is_stalled;        ///< Has recently failed to keep up with the log.

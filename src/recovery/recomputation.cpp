@@ -62,4 +62,12 @@ std::string compare_with_commit(const CommitRecord& logged, const CommitRecord& 
       logged.step, difference);
 }
 
+std::string compare_with_history(std::span<const CommitRecord> history, CommitRecord computed) {
+  const auto logged = std::ranges::lower_bound(history, computed.step, {}, &CommitRecord::step);
+  if (logged == history.end() || logged->step != computed.step) return {};
+  computed.previous_step = computed.step;
+  computed.reductions.clear();
+  return compare_with_commit(*logged, computed);
+}
+
 }  // namespace nudge

@@ -22,4 +22,8 @@ namespace nudge {
 /// compared, which may be later than `logged.previous_step`.
 [[nodiscard]] std::string compare_with_commit(const CommitRecord& logged, const CommitRecord& computed);
 
+/// As compare_with_commit, for the element of the ascending `history` with the step of `computed`, if there is one. The
+/// reductions are not compared.
+[[nodiscard]] std::string compare_with_history(std::span<const CommitRecord> history, CommitRecord computed);
+
 }  // namespace nudge

@@ -1,6 +1,7 @@
 #include "stored_run/step_recomputation.h"
 
 #include <deque>
+#include <numeric>
 
 #include "base/history_gap.h"
 #include "invocation/progress.h"
@@ -22,6 +23,7 @@ std::deque<CommitRecord> read_checked_commits(Cluster& cluster, Step source_step
     commits.push_back(std::move(commit));
     return !is_last;
   });
+  if (commits.empty() || commits.back().step < step) throw_error("the commit of step {} cannot be read", step);
   return commits;
 }
 
@@ -46,6 +48,22 @@ ReferenceStart load_saved_start(Cluster& cluster, Step step) {
   return start;
 }
 
+/// Ascending, up to `last_step`.
+std::vector<Step> list_own_saved_steps(Cluster& cluster, Step last_step, const std::optional<RunOrigin>& origin) {
+  std::vector<Step> steps;
+  for (const SavedStep& saved : cluster.list_saved_steps()) {
+    if (saved.step <= last_step && (!origin || saved.step > origin->step)) steps.push_back(saved.step);
+  }
+  return steps;
+}
+
+/// Throws Error if the command line has another value.
+void impose_setting(RunOptions& options, const std::string& name, std::uint64_t& setting, std::uint64_t value) {
+  if (!options.settings.named.try_emplace(name).second && setting != value)
+    throw_error("--recompute {} needs --{} {}; omit that option", options.recomputation.step.value_or(0), name, value);
+  setting = value;
+}
+
 /// `saved_steps` are ascending, and precede the step to compute.
 ReferenceStart load_newest_start(Cluster& cluster, const Workload& workload, std::vector<Step> saved_steps,
                                  const std::optional<RunOrigin>& origin) {
@@ -68,7 +86,6 @@ ReferenceStart load_newest_start(Cluster& cluster, const Workload& workload, std
 std::vector<PatchRecord> recompute_records(Cluster& cluster, const Workload& workload, Step step,
                                            std::size_t thread_count, ReferenceStart start) {
   std::deque<CommitRecord> commits = read_checked_commits(cluster, start.step, step);
-  if (commits.empty() || commits.back().step < step) throw_error("the commit of step {} cannot be read", step);
   cluster.end_session();
   const Step final_step = commits.back().step;
   const Step source_step = start.step;
@@ -126,10 +143,7 @@ void read_or_recompute_step(Cluster& cluster, const Workload& workload, Step ste
   };
   const std::optional<RunOrigin> origin = find_run_origin(cluster.get_variables());
   check_is_computable(cluster, step, origin);
-  std::vector<Step> saved_steps;
-  for (const SavedStep& saved : cluster.list_saved_steps()) {
-    if (saved.step <= step && (!origin || saved.step > origin->step)) saved_steps.push_back(saved.step);
-  }
+  std::vector<Step> saved_steps = list_own_saved_steps(cluster, step, origin);
   if (!saved_steps.empty() && saved_steps.back() == step) {
     try {
       return cluster.read_step(step, consume_new_record, selection);
@@ -142,6 +156,37 @@ void read_or_recompute_step(Cluster& cluster, const Workload& workload, Step ste
   const std::vector<PatchRecord> records = recompute_records(cluster, workload, step, thread_count,
                                                              load_newest_start(cluster, workload, saved_steps, origin));
   pass_selected_records(records, consume_new_record, selection);
+}
+
+void plan_cluster_recomputation(RunOptions& options, const ApplicationFactory& create_application) {
+  RecomputationOptions& recomputation = options.recomputation;
+  if (!recomputation.step) return;
+  const Step step{*recomputation.step};
+  SourceOptions& source = options.source;
+  if (source.step >= step.value) throw_error("--from-step {} is not before --recompute {}", *source.step, step);
+  Cluster cluster({.directories = source.directories});
+  options.workload.scale = load_run_workload(cluster, options.workload, create_application, "--recompute").scale;
+  const std::optional<RunOrigin> origin = find_run_origin(cluster.get_variables());
+  check_is_computable(cluster, step, origin);
+  if (const std::vector<Step> steps = list_own_saved_steps(cluster, step - 1, origin); !source.step && !steps.empty())
+    source.step = steps.back().value;
+  recomputation.source = source;
+  if (!source.step) source = origin ? SourceOptions{origin->directories, origin->step.value} : SourceOptions{};
+
+  std::ranges::move(read_checked_commits(cluster, Step{source.step.value_or(0)}, step),
+                    std::back_inserter(recomputation.commits));
+  const Step final_step = recomputation.commits.back().step;
+  // The final step is committed with any interval.
+  std::uint64_t interval = step == final_step && recomputation.commits.size() > 1 ? 0 : step.value;
+  for (const CommitRecord& commit : recomputation.commits) {
+    if (commit.step != final_step) interval = std::gcd(interval, commit.step.value);
+  }
+  std::uint64_t step_count = options.workload.step_count.value_or(0);
+  impose_setting(options, kStepsSetting, step_count, final_step.value);
+  options.workload.step_count = step_count;
+  impose_setting(options, kCommitIntervalSetting, options.workload.commit_interval, interval);
+  if (step != final_step) impose_setting(options, kKeepEverySetting, options.keep_every, step.value);
+  if (options.settings.named.try_emplace(kKeepLastSetting).second) options.keep_last = 1;
 }
 
 }  // namespace nudge

@@ -1,4 +1,4 @@
-// Computes a committed step again in this process, for `export --recompute`.
+// Computes a committed step again: in this process for `export --recompute`, or on a new cluster.
 #pragma once
 
 #include "client/cluster.h"
@@ -16,5 +16,11 @@ namespace nudge {
 /// record is passed before the results have matched each commit up to the first one at or after `step`.
 void read_or_recompute_step(Cluster& cluster, const Workload& workload, Step step, std::size_t thread_count,
                             const RecordConsumer& consume_record, const RecordSelection& selection);
+
+/// For --recompute of `run` and `node`, and otherwise without effect. Changes `options` to a run from the newest step
+/// of
+/// --from before the requested one. It keeps that one, and must reproduce each commit up to the first at or after it.
+/// Precedes initialize_settings. Throws Error.
+void plan_cluster_recomputation(RunOptions& options, const ApplicationFactory& create_application);
 
 }  // namespace nudge

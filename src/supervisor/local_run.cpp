@@ -14,6 +14,7 @@
 #include "platform/process_tuning.h"
 #include "stored_run/archive_directory.h"
 #include "stored_run/source_options.h"
+#include "stored_run/step_recomputation.h"
 #include "supervisor/crash_report.h"
 #include "supervisor/exit_deadlines.h"
 #include "supervisor/local_cluster.h"
@@ -80,6 +81,7 @@ ExitCode run_local_cluster(const LocalRunOptions& arguments, const ApplicationFa
   const std::filesystem::path& report_path = options.run.workload.report_path;
   check_output_path(report_path);
   check_output_path(options.dashboard_path);
+  plan_cluster_recomputation(options.run, create_application);
   initialize_settings(options.run, options.process.consumers);
   keep_stored_settings(options.directory, options.run);
   check_archive_is_not_inherited(options);
@@ -104,7 +106,7 @@ ExitCode run_local_cluster(const LocalRunOptions& arguments, const ApplicationFa
   std::optional<std::string> exit_failure;
   {
     RunFollower follower(workload.final_step, nodes,
- options.process.wall_time_s > 0 || options.process.max_pause_s > 0);
+                         options.process.wall_time_s > 0 || options.process.max_pause_s > 0);
     const std::optional<RunStatus> reported_status =
         follower.follow_nodes(secret_file, endpoint_file, [&] { claim_run_directory(options.directory); });
     const bool is_complete =

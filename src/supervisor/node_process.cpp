@@ -30,6 +30,7 @@
 #include "stored_run/archive_directory.h"
 #include "stored_run/source_options.h"
 #include "stored_run/start_inspection.h"
+#include "stored_run/step_recomputation.h"
 #include "supervisor/call_table.h"
 #include "supervisor/crash_report.h"
 #include "supervisor/exit_deadlines.h"
@@ -394,6 +395,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
                          .secret_file = config.secret_file,
                          .is_starting = !state.is_reexecuted});
   check_output_path(config.run.workload.report_path);
+  plan_cluster_recomputation(config.run, create_application);
   initialize_settings(config.run, config.process.consumers);
   const StartInspection survey = inspect_start_sources(config, create_application, state.is_reexecuted);
 
