@@ -5,8 +5,8 @@ import os
 import signal
 from pathlib import Path
 
-from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, ProcessGroup, compute_reference,
-                             get_status, run_nudge, wait_until)
+from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster, ProcessGroup,
+                             compute_reference, get_status, run_nudge, wait_until)
 from test_reported_state import NodeProcesses
 
 PTRACE_SEIZE = 0x4206
@@ -97,3 +97,12 @@ def test_paused_run_stops_after_the_maximum_pause(processes: ProcessGroup, data_
     node = cluster.nodes[0]
     cluster.wait_for_exits(EXIT_RESUMABLE)
     assert "has been paused for the --max-pause of 8 s" in node.read_stderr()
+
+
+def test_run_stops_after_the_maximum_pause_although_its_lost_nodes_are_frozen(processes: ProcessGroup,
+                                                                              data_directory: Path) -> None:
+    cluster = LocalCluster(processes, data_directory, SMALL_WORKLOAD, 5, "--steps", 1000000, "--max-pause", 4)
+    cluster.run.wait_for_lines(2)
+    for index in range(3):
+        cluster.signal_node(index, signal.SIGSTOP)
+    cluster.run.wait_for_exit(EXIT_RESUMABLE)

@@ -4,6 +4,7 @@
 
 #include "consensus/validation.h"
 #include "membership/joiner_table.h"
+#include "transport/encoded_message.h"
 
 namespace nudge {
 namespace {
@@ -147,7 +148,9 @@ void JoinClient::receive_prepare(NodeId source, Generation generation) {
     // A disk that can't record the promise does not count, but must not block a quorum of the others.
     request.is_log_intact &= is_saved;
     const bool is_granted = generation == label_.promised_generation;
-    messenger_.send(source, Promise{generation, is_granted, std::move(request), std::move(latest)});
+    const EncodedMessage promise(Promise{generation, is_granted, std::move(request), std::move(latest)});
+    // Heartbeats and link probes must overtake a large state.
+    messenger_.send(source, promise, promise.select_lane());
   });
 }
 
