@@ -106,7 +106,8 @@ def recompute_on_cluster(source, step, directory, *options, expected_code=0):
 
 
 @pytest.mark.parametrize(("location", "step", "expected_steps"), [
-    ("archive", 6, [3, 6]), ("cluster", 4, [1, 2, 3, 4, 5, 6]), ("archive", 11, [10, 11, 12]), ("archive", 20, [20])])
+    ("archive", 6, [3, 6]), ("cluster", 4, [1, 2, 3, 4, 5, 6]), ("archive", 11, [3, 6, 9, 11, 12]),
+    ("archive", 20, [3, 6, 9, 12, 15, 18, 20])])
 def test_cluster_recomputes_a_step(run_directory, tmp_path, location, step, expected_steps):
     result = recompute_on_cluster(run_directory / location, step, tmp_path)
     assert [int(line.split()[1]) for line in result.stdout.splitlines() if line.startswith("step")] == expected_steps

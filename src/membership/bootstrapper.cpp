@@ -465,7 +465,7 @@ void Bootstrapper::finish_round(const Round& round) {
   const EncodedMessage installation(InstallGeneration{create_snapshot(state)});
   for (const Server& voter : state.configuration) {
     if (!round.promises.contains(voter.id)) continue;
-    messenger_.send(voter.id, installation, installation.select_lane());
+    messenger_.send(voter.id, installation);
     if (installation.is_large()) installation_bytes_[voter.id] = platform_.network.get_queued_bytes(voter.id);
   }
   earliest_round_time_ = platform_.clock.get_time() + options_.timeouts.get_installation_timeout();

@@ -4,7 +4,6 @@
 
 #include "consensus/validation.h"
 #include "membership/joiner_table.h"
-#include "transport/encoded_message.h"
 
 namespace nudge {
 namespace {
@@ -148,9 +147,7 @@ void JoinClient::receive_prepare(NodeId source, Generation generation) {
     // A disk that can't record the promise does not count, but must not block a quorum of the others.
     request.is_log_intact &= is_saved;
     const bool is_granted = generation == label_.promised_generation;
-    const EncodedMessage promise(Promise{generation, is_granted, std::move(request), std::move(latest)});
-    // Heartbeats and link probes must overtake a large state.
-    messenger_.send(source, promise, promise.select_lane());
+    messenger_.send(source, Promise{generation, is_granted, std::move(request), std::move(latest)});
   });
 }
 

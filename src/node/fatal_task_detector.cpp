@@ -63,7 +63,9 @@ void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former
   on_status_change();
   if (lost_ids.empty()) return;
   last_loss_time_ = context_.platform.clock.get_time();
-  if (suspect_calls_.get_loss_count() > 1) next_start_time_ = last_loss_time_ + timeouts_.incident_publication;
+  // A fatal call blocks the commits.
+  if (suspect_calls_.get_loss_count() > 1 && suspect_calls_.has_uncommitted_loss())
+    next_start_time_ = last_loss_time_ + timeouts_.incident_publication;
   const Step step = std::max(context_.counters.computed_step, view->get_base_step() + 1);
   update_suspects([&](SuspectCalls& calls) { calls.add_loss({std::move(lost_ids), former_table, step}); });
 }

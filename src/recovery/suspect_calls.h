@@ -32,6 +32,7 @@ class SuspectCalls {
 
   /// Of the epochs that followed a loss. Each is forgotten a few commits after its step.
   [[nodiscard]] std::size_t get_loss_count() const { return losses_.size(); }
+  [[nodiscard]] bool has_uncommitted_loss() const { return uncommitted_loss_count_ > 0; }
   /// True if `contains_call` may be true.
   [[nodiscard]] bool has_suspects() const {
     return losses_.size() >= kMinLossCount || !lost_loans_.empty() || !lost_calls_.empty();
