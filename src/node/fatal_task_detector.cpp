@@ -4,13 +4,9 @@
 #include <mutex>
 
 #include "graph/application_call.h"
+#include "membership/overlay.h"
 
 namespace nudge {
-namespace {
-
-constexpr std::size_t kWitnessCount = 2;
-
-}  // namespace
 
 struct FatalTaskDetector::Announcement {
   static constexpr MessageTraits kTraits{Protocol::kDeadlock, 5, Lane::kControl, MessageScope::kAlways};
@@ -56,10 +52,7 @@ void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former
   }
   view_ = view;
   std::erase_if(running_calls_, [&](const auto& entry) { return !view->find_rank(entry.first); });
-  const std::size_t rank = view->find_rank(context_.messenger.get_self()).value_or(0);
   witnesses_.clear();
-  for (std::size_t offset = 1; offset < view->get_size() && offset <= kWitnessCount; ++offset)
-    witnesses_.push_back(view->get_id((rank + offset) % view->get_size()));
   on_status_change();
   if (lost_ids.empty()) return;
   last_loss_time_ = context_.platform.clock.get_time();
@@ -95,6 +88,14 @@ void FatalTaskDetector::update_suspects(absl::FunctionRef<void(SuspectCalls&)> f
   const std::lock_guard guard(mutex_);
   function(suspect_calls_);
   context_.platform.executor.set_call_listener(suspect_calls_.has_suspects() ? this : nullptr);
+}
+
+const std::vector<NodeId>& FatalTaskDetector::find_witnesses() {
+  if (!witnesses_.empty()) return witnesses_;
+  std::vector<NodeId> ids;
+  for (const Member& member : view_->get_members()) ids.push_back(member.id);
+  std::ranges::sort(ids);
+  return witnesses_ = find_ring_successors(ids, context_.messenger.get_self());
 }
 
 IncidentLog FatalTaskDetector::read_incident_log() const {
@@ -166,7 +167,7 @@ void FatalTaskDetector::announce_call(std::uint64_t serial) {
   if (const std::string losses = log.describe_lasting_losses(own.call.description); !losses.empty())
     return release_call(serial, losses);
   // The end goes to the same members, even in a later epoch.
-  own.witnesses = witnesses_;
+  own.witnesses = find_witnesses();
   context_.messenger.send_to_all(own.witnesses, Announcement{serial, own.call});
   own.timer = clock.start_timer(timeouts_.announcement, [this, serial] { release_call(serial, {}); });
 }

@@ -52,6 +52,8 @@ class FatalTaskDetector final : private CallListener {
   /// The call fails with `refusal` instead of running, unless that is empty.
   void release_call(std::uint64_t serial, const std::string& refusal);
   void publish_calls_of(const Member& lost_member, const IncidentLog& log);
+  /// The receivers of this node's heartbeats, whose links are open already.
+  [[nodiscard]] const std::vector<NodeId>& find_witnesses();
   [[nodiscard]] IncidentLog read_incident_log() const;
   /// Calls `function` on `suspect_calls_`, and listens to the workers' calls only while it may contain one.
   void update_suspects(absl::FunctionRef<void(SuspectCalls&)> function);
@@ -60,7 +62,7 @@ class FatalTaskDetector final : private CallListener {
   RecoveryTimeouts timeouts_;
   Epoch first_epoch_;
   ViewPointer view_;
-  std::vector<NodeId> witnesses_;
+  std::vector<NodeId> witnesses_;                                         ///< Empty until they are needed.
   std::map<std::uint64_t, OwnCall> own_calls_;                            ///< By serial.
   std::map<NodeId, std::map<std::uint64_t, RunningCall>> running_calls_;  ///< By node and serial.
   TimePoint last_loss_time_;
