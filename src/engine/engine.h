@@ -143,6 +143,7 @@ class Engine final : private EngineQueries {
   LoadSampler sampler_;
   std::optional<StepFailure> step_failure_;
   std::size_t unflushed_late_visit_count_ = 0;
+  bool has_unflushed_replay_ = false;
   bool is_recovering_ = true;
   bool has_failed_ = false;
   bool has_unreported_progress_ = false;  ///< A ledger has had contributions or finished steps.

@@ -131,6 +131,7 @@ void EngineCore::finish_visits(WorkerState& worker, VisitBatch& batch) {
     const StagePosition newest_stage = get_newest_stage();
     worker.ledger->late_visit_count += std::ranges::count_if(
         batch.get_visits(), [newest_stage](const Visit& visit) { return visit.first_stage < newest_stage; });
+    worker.ledger->has_replayed_visits |= results.reexecuted_task_count > 0;
     begin_node_stage(worker, results.newest_stage);
   }
 

@@ -61,6 +61,7 @@ void Engine::take_ledger(WorkerState& worker) {
   if (!ledger->backlog_readers.empty()) core_.set_backlog(router_.has_backlog());
   lender_->on_tasks(ledger->queued_tasks);
   unflushed_late_visit_count_ += ledger->late_visit_count;
+  has_unflushed_replay_ |= ledger->has_replayed_visits;
   ledger->clear();
   spare_ledger_ = std::move(ledger);
 }
@@ -103,9 +104,13 @@ void Engine::flush_messages(WorkerState& worker, bool is_packing) {
   router_.begin_stage(core_.get_newest_stage());
   worker.owes_flush = is_packing;
   if (is_packing) return;
-  if (!has_idle_worker && kLateFlushesPerStage * unflushed_late_visit_count_ < get_table().get_live().size())
-    return router_.flush();
+  // In a replay, the node's own patches wait in its newest step, and only the inherited ones run.
+  const std::size_t visit_count = has_unflushed_replay_
+                                      ? get_table().get_counts().count_live_before(core_.get_newest_stage().step)
+                                      : get_table().get_live().size();
+  if (!has_idle_worker && kLateFlushesPerStage * unflushed_late_visit_count_ < visit_count) return router_.flush();
   unflushed_late_visit_count_ = 0;
+  has_unflushed_replay_ = false;
   router_.flush_all();
 }
 

@@ -55,6 +55,14 @@ StepCounts::Progress StepCounts::get_progress() const {
   return {get_oldest_step(), version_};
 }
 
+std::size_t StepCounts::count_live_before(Step step) const {
+  const std::lock_guard guard(lock_);
+  std::int64_t count = 0;
+  for (auto entry = steps_.begin(); entry != steps_.end() && entry->first < step; ++entry)
+    count += entry->second.live_count;
+  return std::max<std::int64_t>(count, 0);
+}
+
 bool StepCounts::have_all_contributed(ReductionKey key) const {
   if (const Step oldest_step = get_oldest_step(); oldest_step != key.step) return oldest_step > key.step;
   const std::lock_guard guard(lock_);

@@ -47,6 +47,7 @@ class StepCounts {
   /// kMaxStep if no activation is live.
   [[nodiscard]] Step get_oldest_step() const { return oldest_step_.load(std::memory_order_relaxed); }
   [[nodiscard]] Progress get_progress() const;
+  [[nodiscard]] std::size_t count_live_before(Step step) const;
   /// True if no live activation, or successor of one, has yet to contribute to `key`.
   [[nodiscard]] bool have_all_contributed(ReductionKey key) const;
 

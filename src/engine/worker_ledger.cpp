@@ -27,6 +27,7 @@ void WorkerLedger::clear() {
   backlog_readers.clear();
   queued_tasks = {};
   late_visit_count = 0;
+  has_replayed_visits = false;
   size_bytes = 0;
   has_progress = false;
 }

@@ -1,6 +1,7 @@
 #include "recovery/recovery_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <tuple>
 
@@ -65,8 +66,10 @@ std::vector<LostPatch> list_lost_patches(const RecoveryProblem& problem, const T
 std::size_t count_heirs(const RecoveryProblem& problem, std::size_t lost_node_count, std::size_t patch_count) {
   std::size_t count = (problem.moves_patches ? kMaxHeirsPerLostNode : kMinHeirsPerLostNode) * lost_node_count;
   if (problem.patch_step_time > Duration::zero() && problem.message_time > Duration::zero()) {
-    const std::size_t share_count =
-        problem.patch_step_time * patch_count / (kMinMessagesPerShare * problem.message_time);
+    // Whole patches, since the largest share sets the pace.
+    const std::size_t share_size = std::max(
+        1L, std::lround(to_seconds(kMinMessagesPerShare * problem.message_time) / to_seconds(problem.patch_step_time)));
+    const std::size_t share_count = (patch_count + share_size - 1) / share_size;
     count = std::clamp(share_count, kMinHeirsPerLostNode * lost_node_count, count);
   }
   return std::min(count, patch_count);
