@@ -130,23 +130,19 @@ bool complete_options(NodeConfig& config, const std::string& secret, ProcessStat
   return true;
 }
 
-/// If a task has killed this node's predecessor, it would kill this process too, which has not seen the earlier losses.
-/// So it stays away until the run has committed a step, or cannot without it.
+/// See RejoinGate.
 void wait_for_next_commit(const NodeConfig& config, const std::string& secret, ProcessState& state) {
   std::vector<Address> peers = config.join_addresses;
   std::erase(peers, config.advertised_address);
   peers.resize(std::min(peers.size(), kMaxQueryCount));
   ClientConnection connection(secret);
-  std::optional<Step> first_step;
-  for (; !state.signal_latch.poll_signal(); std::this_thread::sleep_for(300ms)) {
-    std::optional<Step> step;
+  for (RejoinGate gate; !state.signal_latch.poll_signal(); std::this_thread::sleep_for(300ms)) {
+    std::vector<RunStatus> statuses;
     for (const auto& reply :
          connection.call_all(peers, StatusRequest{}, kQueryTimeout, [](const auto&) { return false; })) {
-      if (reply && (reply->status.state == RunState::kRunning || reply->status.state == RunState::kRecovering))
-        step = std::max(step, std::optional(reply->status.committed_step));
+      if (reply) statuses.push_back(reply->status);
     }
-    if (!step || *step > first_step.value_or(*step)) return;
-    first_step = first_step.value_or(*step);
+    if (gate.may_rejoin(statuses)) return;
   }
 }
 

@@ -107,12 +107,9 @@ void NodeSupervisor::check_progress() {
   progress_timer_.start(kActivityReportInterval);
   report_to_watchdog(true);
   if (config_.process.max_pause_s == 0 || state_.stop_reason || state_.end_status) return;
-  const RunStatus status = node_.get_control().get_status();
-  if (status.state == RunState::kRunning) state_.paused_time = {};
-  if (status.state != RunState::kPaused) return;
-  // Counts intervals instead of reading a clock, so that a suspension of the job does not expire the limit.
-  state_.paused_time += kActivityReportInterval;
-  if (state_.paused_time <= from_seconds(config_.process.max_pause_s)) return;
+  if (state_.pause_meter.add_interval(node_.get_control().get_status().state, kActivityReportInterval) <=
+      from_seconds(config_.process.max_pause_s))
+    return;
   state_.stop_heartbeat.report_expired_pause();
   request_stop(
       fmt::format("{} has been paused for the --max-pause of {:g} s", config_.name, config_.process.max_pause_s));

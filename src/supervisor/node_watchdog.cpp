@@ -9,7 +9,6 @@
 
 #include <csignal>
 #include <cstring>
-#include <deque>
 
 #include "invocation/output.h"
 #include "platform/fault_hooks.h"
@@ -48,7 +47,7 @@ class Watchdog {
     int status = watch_child(Reexecution(fmt::format("{}={}", kWatchdogPipeVariable, pipe_number)));
     setenv(kWatchdogPipeVariable, pipe_number.c_str(), 1);
     setenv(kRestartMarkVariable, "1", 1);
-    while (WIFSIGNALED(status) && !is_stopping_ && check_restart_count()) {
+    while (WIFSIGNALED(status) && !is_stopping_ && restart_limit_.admit_restart(std::chrono::steady_clock::now())) {
       print_to_stderr("{}the node died of signal {} ({}), and is started again\n", kWarningPrefix, WTERMSIG(status),
                       strsignal(WTERMSIG(status)));
       for (Duration time{}; time < timeouts_.restart_delay && !is_stopping_; time += kWatchdogPollInterval)
@@ -60,13 +59,6 @@ class Watchdog {
   }
 
  private:
-  bool check_restart_count() {
-    const TimePoint now = std::chrono::steady_clock::now();
-    std::erase_if(restart_times_, [&](TimePoint time) { return now - time > timeouts_.restart_period; });
-    restart_times_.push_back(now);
-    return restart_times_.size() <= kMaxRestartCount;
-  }
-
   int watch_child(const Reexecution& program) {
     const pid_t parent = getpid();
     const pid_t pid = fork();
@@ -113,7 +105,7 @@ class Watchdog {
   sigset_t former_signals_{};
   int signal_descriptor_ = -1;
   std::array<int, 2> pipe_{};
-  std::deque<TimePoint> restart_times_;
+  RestartLimit restart_limit_{timeouts_.restart_period};
   std::optional<Duration> silent_time_;  ///< Since the last report, if the child is watched.
   bool is_stopping_ = false;
 };

@@ -8,6 +8,7 @@
 #include "membership/control_plane.h"
 #include "node/incident_log.h"
 #include "platform/process_image.h"
+#include "supervisor/restart_policy.h"
 #include "supervisor/stop_heartbeat.h"
 #include "supervisor/stop_signal.h"
 #include "telemetry/run_totals.h"
@@ -38,7 +39,7 @@ struct ProcessState : ImageState {
   /// The end of the run as an incarnation has seen it, and that incarnation's measurements.
   std::optional<RunStatus> end_status;
   RunTotals end_totals;
-  Duration paused_time{};           ///< Since the run was last running.
+  PauseMeter pause_meter;
   bool is_archive_settled = false;  ///< The cluster has completed the archive, or has given up.
 };
 

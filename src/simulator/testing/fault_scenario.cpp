@@ -9,6 +9,7 @@
 #include "simulator/testing/lost_records.h"
 #include "simulator/testing/machine_turnover.h"
 #include "simulator/testing/paused_stop.h"
+#include "simulator/testing/unattended_job.h"
 #include "stencil/application.h"
 #include "stencil/random_workload.h"
 
@@ -155,6 +156,13 @@ FaultScenario generate_turnover_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_unattended_scenario(std::uint64_t seed) {
+  FaultScenario scenario = generate_turnover_scenario(seed);
+  scenario.turnover_event_count = 0;
+  scenario.is_unattended = true;
+  return scenario;
+}
+
 FaultScenario generate_disk_fault_scenario(std::uint64_t seed) {
   FaultScenario scenario = generate_fault_scenario(seed);
   scenario.has_disk_faults = true;
@@ -262,6 +270,7 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   if (scenario.has_disk_faults) inject_disk_faults(run, scenario.simulation.cluster.simulator.seed);
   const std::uint64_t seed = scenario.simulation.cluster.simulator.seed;
   if (scenario.has_lost_records && scenario.resumed_step_count == 0) run_record_loss(run, expected, seed);
+  if (scenario.is_unattended) run_unattended_job(run, seed);
   std::vector<Step> stop_steps;
   if (scenario.has_paused_stop) stop_steps = run_paused_stop(run, expected, scenario.simulation.cluster.simulator.seed);
   run.run_until_finished();

@@ -22,6 +22,7 @@ struct FaultScenario {
   bool has_disk_faults = false;          ///< See inject_disk_faults.
   bool has_paused_stop = false;          ///< See run_paused_stop.
   bool has_lost_records = false;         ///< See run_record_loss. With a resume, it follows that.
+  bool is_unattended = false;            ///< See run_unattended_job.
 };
 
 [[nodiscard]] FaultScenario generate_fault_scenario(std::uint64_t seed);
@@ -35,6 +36,8 @@ struct FaultScenario {
 [[nodiscard]] FaultScenario generate_lost_records_scenario(std::uint64_t seed);
 /// A scenario of another kind, whose commits are further apart, and whose application keeps some steps and ends early.
 [[nodiscard]] FaultScenario generate_marked_steps_scenario(std::uint64_t seed);
+/// The steps of generate_turnover_scenario, with the faults of run_unattended_job.
+[[nodiscard]] FaultScenario generate_unattended_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.
