@@ -216,7 +216,7 @@ TEST(ArchiveFault, AuditNamesAnOldStepThatLacksOnePart) {
 TEST(ArchiveFault, ReleasedStepThatTheNodesStillHoldIsWrittenAgain) {
   ArchivingCluster cluster;
   cluster.update_log([](SharedLog& log) {
-    log.variables[kRetentionVariable] = format_retention_state({.pinned = {StepSeries{{4}, {4}}}});
+    log.variables[kRetentionVariable.key] = format_retention_state({.pinned = {StepSeries{{4}, {4}}}});
   });
   cluster.commit_and_wait(5);
   ASSERT_EQ(parse_retention_state(cluster.get_log().variables).archived, Step{4});
@@ -290,7 +290,7 @@ TEST(ArchiveFault, OneCorruptManifestLosesNoCommitAndTwoLeaveAGap) {
 }
 
 TEST(ArchiveFault, StepsThatTheFirstReleaseCalledArchivedStayUntilTheyAreReadBack) {
-  const Variables variables{{kRetentionVariable, R"({"horizon":5,"archived":10,"periods":[[1,4]]})"}};
+  const Variables variables{{kRetentionVariable.key, R"({"horizon":5,"archived":10,"periods":[[1,4]]})"}};
   const Retention retention({.keep_last = 5, .keep_every = 4}, variables, {30});
   EXPECT_FALSE(retention.is_saved({4}));
   EXPECT_TRUE(retention.is_saved({8}));

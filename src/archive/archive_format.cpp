@@ -17,9 +17,9 @@ namespace {
 constexpr std::uint32_t kManifestMagic = 0x4e414d4e;  // "NMAN"
 constexpr std::uint32_t kManifestVersion = 2;
 constexpr std::array kArchivedVariablePrefixes{
-    kSettingVariablePrefix,   kPruneVariablePrefix,       kRetentionVariable,         kOriginVariable,
-    kInputFileVariablePrefix, "storage/commit_intervals", kFormerArchiveStepVariable, kCampaignVariable,
-    kEndRunVariable,          "application/initial_data"};
+    kSettingVariables.prefix,   kPruneVariables.prefix,     kRetentionVariable.key,         kOriginVariable.key,
+    kInputFileVariables.prefix, "storage/commit_intervals", kFormerArchiveStepVariable.key, kCampaignVariable.key,
+    kEndRunVariable.key,        "application/initial_data"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 
@@ -94,8 +94,9 @@ std::optional<ArchiveManifest> decode_manifest_if_intact(const Buffer& file) {
 }
 
 Variables select_archived_variables(const Variables& variables, const StepSet& kept_steps, Step final_step) {
-  Variables selected{{kArchiveVariable, format_inherited_state(variables, kept_steps)},
-                     {kFinalStepVariable, std::to_string(final_step.value)}};
+  Variables selected;
+  kArchiveVariable.set_value(selected, create_inherited_state(variables, kept_steps));
+  kFinalStepVariable.set_value(selected, final_step);
   std::ranges::copy_if(variables, std::inserter(selected, selected.end()), [](const auto& entry) {
     return std::ranges::any_of(kArchivedVariablePrefixes,
                                [&](const char* prefix) { return entry.first.starts_with(prefix); });
@@ -161,7 +162,7 @@ std::optional<ArchivedRun> find_archived_run(Disk& archive) {
   retention.horizon = retention.archived = last_step;
   retention.pinned.clear();
   retention.end_steps.clear();
-  run.variables[kRetentionVariable] = format_retention_state(retention);
+  kRetentionVariable.set_value(run.variables, retention);
   run.read_commits = [&archive, steps](Step first_step) {
     std::vector<CommitRecord> commits = read_archived_commits(archive, steps, first_step);
     // The steps after the base step may await the reductions of the last commits.
@@ -226,7 +227,7 @@ Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps)
   }
   add_prune_variables(archive, variables);
   for (const Step step : steps) kept_steps.append_step(step);
-  variables[kArchiveVariable] = format_inherited_state(variables, kept_steps);
+  kArchiveVariable.set_value(variables, create_inherited_state(variables, kept_steps));
   return variables;
 }
 

@@ -38,12 +38,10 @@ std::optional<ArchiveOutcome> read_archive_outcome(Disk& archive, const RunIdent
 }
 
 std::optional<Step> find_archived_final_step(const Variables& variables) {
-  for (const std::string& key :
-       {std::string(kFinalStepVariable), kSettingVariablePrefix + std::string(kStepsSetting)}) {
-    const auto entry = variables.find(key);
-    if (Step step; entry != variables.end() && absl::SimpleAtoi(entry->second, &step.value)) return step;
-  }
-  return std::nullopt;
+  if (kFinalStepVariable.is_set(variables)) return kFinalStepVariable.get_value(variables);
+  Step step;
+  const bool is_stored = absl::SimpleAtoi(kSettingVariables[kStepsSetting].get_value(variables), &step.value);
+  return is_stored ? std::optional(step) : std::nullopt;
 }
 
 }  // namespace nudge

@@ -11,8 +11,8 @@
 namespace nudge {
 
 inline constexpr const char* kArchiveOutcomeName = "run.outcome";
-/// Only in manifests: the final step of the invocation that wrote the manifest, in decimal.
-inline constexpr const char* kFinalStepVariable = "storage/final_step";
+/// Only in manifests: the final step of the invocation that wrote the manifest.
+inline constexpr Variable<Step> kFinalStepVariable{"storage/final_step"};
 
 struct ArchiveOutcome {
   Step committed_step;

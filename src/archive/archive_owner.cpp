@@ -8,7 +8,7 @@ namespace nudge {
 namespace {
 
 /// In an identity file whose lack of kOriginVariable means a start at step 0.
-constexpr const char* kRecordsOriginVariable = "records_origin";
+constexpr Variable<VariableFlag> kRecordsOriginVariable{"records_origin"};
 
 std::optional<ArchiveManifest> find_owner_unless_empty(Disk& archive) {
   std::optional<ArchiveManifest> owner = find_owner_manifest(archive);
@@ -57,16 +57,17 @@ std::string describe_foreign_archive(const std::string& difference) {
 }
 
 ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables) {
-  ArchiveManifest manifest{.run_identity = identity, .variables = {{kRecordsOriginVariable, "true"}}};
+  ArchiveManifest manifest{.run_identity = identity};
+  kRecordsOriginVariable.set_value(manifest.variables);
   for (const auto& [name, value] : variables) {
-    if (name == kOriginVariable || name == kCampaignVariable || name.starts_with(kInputFileVariablePrefix))
+    if (name == kOriginVariable.key || name == kCampaignVariable.key || kInputFileVariables.contains_key(name))
       manifest.variables[name] = value;
   }
   return manifest;
 }
 
 std::optional<RunKey> find_manifest_key(const ArchiveManifest& manifest) {
-  if (manifest.commits.empty() && !manifest.variables.contains(kRecordsOriginVariable)) return std::nullopt;
+  if (manifest.commits.empty() && !kRecordsOriginVariable.is_set(manifest.variables)) return std::nullopt;
   return create_run_key(manifest.run_identity, manifest.variables);
 }
 

@@ -8,7 +8,7 @@ namespace nudge {
 
 /// In the identity file of a directory that was empty when the run already had an archive. Only an operator confirms
 /// it.
-inline constexpr const char* kReplacementVariable = "is_replacement";
+inline constexpr Variable<VariableFlag> kReplacementVariable{"is_replacement"};
 
 /// The content of kArchiveIdentityName for the run with `identity` and the control variables `variables`.
 [[nodiscard]] ArchiveManifest create_identity_manifest(const RunIdentity& identity, const Variables& variables);

@@ -41,7 +41,7 @@ TEST_F(ArchiveOwnerTest, StepWithAnotherDigestIsNotReplaced) {
 
 TEST_F(ArchiveOwnerTest, StepOfAnotherOriginIsNotReplaced) {
   ArchiveManifest manifest = create_manifest();
-  manifest.variables[kOriginVariable] = format_run_origin({.step = {1}, .digest = "ab"}, {}, {});
+  kOriginVariable.set_value(manifest.variables, {.step = {1}, .digest = "ab"});
   expect_refusal(manifest, 2, "the origin (--from) is step 1 with digest ab");
 }
 

@@ -20,32 +20,30 @@ std::string format_archive_state(const ArchiveState& state) {
       .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-std::string format_inherited_state(const Variables& variables, const StepSet& kept_steps) {
-  return format_archive_state(
-      {.kept_steps = kept_steps, .former_archive_step = parse_archive_state(variables).former_archive_step});
+ArchiveState create_inherited_state(const Variables& variables, const StepSet& kept_steps) {
+  return {.kept_steps = kept_steps, .former_archive_step = parse_archive_state(variables).former_archive_step};
+}
+
+ArchiveState parse_archive_record(const std::string& text) {
+  const auto json = nlohmann::json::parse(text);
+  ArchiveState state;
+  json.at("kept_steps").get_to(state.kept_steps);
+  json.at("lost_steps").get_to(state.lost_steps);
+  json.at("stored_step").get_to(state.stored_step.value);
+  json.at("is_claimed").get_to(state.is_claimed);
+  json.at("marked_step").get_to(state.marked_step.value);
+  json.at("completed_epoch").get_to(state.completed_epoch.value);
+  json.at("failures").get_to(state.failures);
+  state.former_archive_step = {json.value("former_archive_step", std::uint64_t{0})};
+  state.mark_id = json.value("mark_id", "");
+  return state;
 }
 
 ArchiveState parse_archive_state(const Variables& variables) {
-  ArchiveState state;
-  if (const auto found = variables.find(kArchiveVariable); found != variables.end()) {
-    try {
-      const auto json = nlohmann::json::parse(found->second);
-      json.at("kept_steps").get_to(state.kept_steps);
-      json.at("lost_steps").get_to(state.lost_steps);
-      json.at("stored_step").get_to(state.stored_step.value);
-      json.at("is_claimed").get_to(state.is_claimed);
-      json.at("marked_step").get_to(state.marked_step.value);
-      json.at("completed_epoch").get_to(state.completed_epoch.value);
-      json.at("failures").get_to(state.failures);
-      state.former_archive_step = {json.value("former_archive_step", std::uint64_t{0})};
-      state.mark_id = json.value("mark_id", "");
-    } catch (const nlohmann::json::exception& error) {
-      throw_error("the control variable {} is malformed: {}", kArchiveVariable, error.what());
-    }
-  }
+  ArchiveState state = kArchiveVariable.get_value(variables);
   // Release 0.1 logged only the retention state, and its one end step only once that was archived.
   const RetentionState retention = parse_retention_state(variables);
-  if (!variables.contains(kArchiveVariable) && !retention.end_steps.empty())
+  if (!kArchiveVariable.is_set(variables) && !retention.end_steps.empty())
     state.stored_step = {*retention.end_steps.begin()};
   state.stored_step = std::max(state.stored_step, retention.archived);
   // The origin of --from counts as archived, but is in the source.

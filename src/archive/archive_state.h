@@ -6,9 +6,8 @@
 
 namespace nudge {
 
-inline constexpr const char* kArchiveVariable = "storage/archive";
-/// The last step that had been released when --archive last changed, in decimal.
-inline constexpr const char* kFormerArchiveStepVariable = "storage/former_archive_step";
+/// The last step that had been released when --archive last changed.
+inline constexpr Variable<Step> kFormerArchiveStepVariable{"storage/former_archive_step"};
 
 struct ArchiveState {
   /// The steps that the archive must hold: those that --keep-every selected, and those at which an invocation ended.
@@ -30,8 +29,12 @@ struct ArchiveState {
 };
 
 [[nodiscard]] std::string format_archive_state(const ArchiveState& state);
+[[nodiscard]] ArchiveState parse_archive_record(const std::string& text);
+/// Read it with parse_archive_state, which adds what the retention state shows.
+inline constexpr Variable<ArchiveState> kArchiveVariable{"storage/archive",
+                                                         {format_archive_state, parse_archive_record}};
 /// The part of the state in `variables` that a resume from the archive inherits, with `kept_steps`.
-[[nodiscard]] std::string format_inherited_state(const Variables& variables, const StepSet& kept_steps);
+[[nodiscard]] ArchiveState create_inherited_state(const Variables& variables, const StepSet& kept_steps);
 /// Throws Error if a variable is malformed.
 [[nodiscard]] ArchiveState parse_archive_state(const Variables& variables);
 

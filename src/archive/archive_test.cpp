@@ -235,7 +235,7 @@ TEST(Archive, CatchesUpAfterHang) {
 TEST(Archive, FailureOfEarlierInvocationDoesNotReleaseTheNodes) {
   StorageCluster cluster(3, kLayout, kSettings, true);
   ASSERT_TRUE(cluster.commit_steps(3));
-  cluster.update_log([](SharedLog& log) { log.variables[kArchiveFailureVariable] = "true"; });
+  cluster.update_log([](SharedLog& log) { log.variables[kArchiveFailureVariable.key] = "true"; });
   cluster.get_simulator().get_archive().slowdown = 1000;
   ASSERT_TRUE(cluster.finish_run());
   expect_archive_holds(cluster, {{3}});
@@ -334,7 +334,7 @@ TEST(Archive, ReadThroughPeersWhoseMountsHangTimesOut) {
   ASSERT_TRUE(cluster.commit_steps(4));
   cluster.get_simulator().run_for(10s);
   cluster.update_log([](SharedLog& log) {
-    log.variables[kRetentionVariable] = format_retention_state({.horizon = {4}, .archived = {4}});
+    log.variables[kRetentionVariable.key] = format_retention_state({.horizon = {4}, .archived = {4}});
   });
   cluster.get_machine(1).set_mount_state(MountState::kUnmounted);
   cluster.get_simulator().get_archive().is_hung = true;

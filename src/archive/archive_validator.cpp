@@ -43,9 +43,10 @@ void ArchiveValidator::create_identity(Step released_step, const std::function<v
   };
   if (!state_.is_claimed) return write_identity({}, check_visibility);
   // The file keeps its own copy of the step, because a later move of this directory raises the one in the log.
-  const Variables variables{
-      {kReplacementVariable, "true"},
-      {kFormerArchiveStepVariable, get_setting(context_.control.get_variables(), kFormerArchiveStepVariable)}};
+  Variables variables;
+  kReplacementVariable.set_value(variables);
+  kFormerArchiveStepVariable.set_value(variables,
+                                       kFormerArchiveStepVariable.get_value(context_.control.get_variables()));
   write_mark(released_step, [=, this] { write_identity(variables, check_visibility); });
 }
 
@@ -57,11 +58,8 @@ void ArchiveValidator::validate_directory(Step released_step, const std::functio
   const auto on_identity = [=, this](std::error_code error, const Buffer& file) {
     if (error) return on_error_({fmt::format("cannot read {}: {}", kArchiveIdentityName, error.message())});
     const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file);
-    const bool is_replacement = !owner || owner->variables.contains(kReplacementVariable);
-    if (owner) {
-      const std::string former_step = get_setting(owner->variables, kFormerArchiveStepVariable);
-      state_.former_archive_step = {std::strtoull(former_step.c_str(), nullptr, 10)};
-    }
+    const bool is_replacement = !owner || kReplacementVariable.is_set(owner->variables);
+    if (owner) state_.former_archive_step = kFormerArchiveStepVariable.get_value(owner->variables);
     const auto on_valid = [=, this] { update_mark(released_step, is_replacement, callback); };
     if (owner && find_manifest_key(*owner)) return check_owner(*owner, on_valid);
     if (!owner) context_.log(LogLevel::kWarning, "the archive file {} is corrupt", kArchiveIdentityName);
@@ -73,8 +71,9 @@ void ArchiveValidator::validate_directory(Step released_step, const std::functio
 
 void ArchiveValidator::restore_identity(const std::function<void()>& callback) {
   test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
-    Variables variables{{kFormerArchiveStepVariable, std::to_string(state_.former_archive_step.value)}};
-    if (has_mark) variables[kReplacementVariable] = "true";
+    Variables variables;
+    kFormerArchiveStepVariable.set_value(variables, state_.former_archive_step);
+    if (has_mark) kReplacementVariable.set_value(variables);
     write_identity(variables, callback);
   });
 }

@@ -64,8 +64,8 @@ void Archiver::on_view() {
   const Progress former = std::exchange(progress_, {});
   if (!context_.is_root()) return;
   const Variables& variables = context_.control.get_variables();
-  if (context_.control.get_status().state != RunState::kFailed && variables.contains(kArchiveFailureVariable)) {
-    context_.control.set_variable(kArchiveFailureVariable, "", context_.view->get_epoch());
+  if (context_.control.get_status().state != RunState::kFailed && kArchiveFailureVariable.is_set(variables)) {
+    context_.control.submit_variable(kArchiveFailureVariable.create_erase_command(context_.view->get_epoch()));
   }
   state_ = published_state_ = parse_archive_state(variables);
   const std::vector<Step> lost_steps = state_.lost_steps.list_steps();
@@ -103,7 +103,7 @@ bool Archiver::is_settled() const {
   if (!context_.view || context_.archive == nullptr) return true;
   if (context_.committed_step == context_.retention.get_logged_state().origin_step) return true;
   const Variables& variables = context_.control.get_variables();
-  if (context_.control.get_status().state == RunState::kFailed && variables.contains(kArchiveFailureVariable))
+  if (context_.control.get_status().state == RunState::kFailed && kArchiveFailureVariable.is_set(variables))
     return true;
   const ArchiveState state = parse_archive_state(variables);
   const RetentionState& retention = context_.retention.get_logged_state();
@@ -167,8 +167,8 @@ bool Archiver::keep_step_by_time() {
   if (progress_.timed_step > retention.archived && !retention.end_steps.contains(progress_.timed_step.value))
     return true;
   progress_.timed_step = {};
-  const double interval_s = parse_archive_interval_s(
-      get_setting(context_.control.get_variables(), std::string(kSettingVariablePrefix) + kArchiveIntervalSetting));
+  const double interval_s =
+      parse_archive_interval_s(kSettingVariables[kArchiveIntervalSetting].get_value(context_.control.get_variables()));
   const TimePoint now = context_.platform.clock.get_time();
   if (interval_s == 0 || progress_.end_time || now - last_keep_time_ < from_seconds(interval_s)) return false;
   // A slow or failing archive must not make more steps stay on the nodes, whose directories may be in RAM.
@@ -466,7 +466,7 @@ void Archiver::abandon_archive(const std::string& reason) {
   // No job follows in this epoch. A run that has failed already keeps its reason.
   context_.log(LogLevel::kError, "{}", reason);
   context_.control.report_archive_failure(reason);
-  context_.control.set_variable(kArchiveFailureVariable, "true", context_.view->get_epoch());
+  context_.control.submit_variable(kArchiveFailureVariable.create_command({}, context_.view->get_epoch()));
 }
 
 std::vector<std::string> Archiver::list_failures() const {
@@ -502,7 +502,7 @@ void Archiver::publish_state() {
     warning_time_ = now;
   }
   published_state_ = state_;
-  context_.control.set_variable(kArchiveVariable, format_archive_state(state_), context_.view->get_epoch());
+  context_.control.submit_variable(kArchiveVariable.create_command(state_, context_.view->get_epoch()));
 }
 
 }  // namespace nudge

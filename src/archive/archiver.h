@@ -11,7 +11,7 @@
 namespace nudge {
 
 /// Set once the root has given up, so that the nodes exit without the archive. The next invocation erases it.
-inline constexpr const char* kArchiveFailureVariable = "storage/archive_failed";
+inline constexpr Variable<VariableFlag> kArchiveFailureVariable{"storage/archive_failed"};
 
 /// The error of a run whose audit after the final step has reached the time limit.
 [[nodiscard]] std::string describe_final_audit_timeout();

@@ -66,14 +66,11 @@ void select_outdated_files(Disk& archive, const std::map<std::string, Buffer>& c
 
 ConsumerPositions list_logged_positions(const Variables& variables) {
   ConsumerPositions positions;
-  for (const auto& [key, value] : variables) {
-    absl::string_view name = key;
-    if (absl::ConsumePrefix(&name, kRemovedConsumerVariablePrefix)) {
-      positions.try_emplace(format_file_name(name, kPositionFileSuffix));
-      positions[format_file_name(name, kTombstoneFileSuffix)] = Step{get_removal_id(variables, std::string(name))};
-    } else if (Step step; absl::ConsumePrefix(&name, kConsumerVariablePrefix)) {
-      positions[format_file_name(name, kPositionFileSuffix)] = absl::SimpleAtoi(value, &step.value) ? step : Step{};
-    }
+  for (const auto& [name, step] : kConsumerVariables.list_values(variables))
+    positions[format_file_name(name, kPositionFileSuffix)] = step;
+  for (const auto& [name, removal_id] : kRemovedConsumerVariables.list_values(variables)) {
+    positions.try_emplace(format_file_name(name, kPositionFileSuffix));
+    positions[format_file_name(name, kTombstoneFileSuffix)] = Step{removal_id};
   }
   return positions;
 }
@@ -125,9 +122,9 @@ Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, St
     const Step step =
         decode_position(identity, archive.read_if_present(file_name, 0, kPositionFileBytes).value_or(Buffer{}));
     if (is_tombstone) {
-      variables[kRemovedConsumerVariablePrefix + std::string(name)] = std::to_string(step.value);
+      kRemovedConsumerVariables[std::string(name)].set_value(variables, step.value);
     } else {
-      variables[kConsumerVariablePrefix + std::string(name)] = std::to_string(std::min(step, max_step).value);
+      kConsumerVariables[std::string(name)].set_value(variables, std::min(step, max_step));
     }
   }
   return variables;
@@ -135,18 +132,16 @@ Variables read_consumer_positions(Disk& archive, const RunIdentity& identity, St
 
 void add_unknown_consumers(const Variables& archived, Variables& variables) {
   for (const auto& entry : archived) {
-    const std::string name(absl::StripPrefix(entry.first, kConsumerVariablePrefix));
+    const std::string name(absl::StripPrefix(entry.first, kConsumerVariables.prefix));
     if (!is_consumer_removed(variables, name)) variables.insert(entry);
   }
 }
 
 void lower_consumer_positions(const Variables& archived, Variables& variables) {
-  for (const auto& entry : archived) {
-    if (!entry.first.starts_with(kConsumerVariablePrefix)) continue;
-    const std::string name(absl::StripPrefix(entry.first, kConsumerVariablePrefix));
+  for (const auto& [name, step] : kConsumerVariables.list_values(archived)) {
     if (is_consumer_removed(variables, name, get_removal_id(archived, name))) continue;
-    auto& position = *variables.insert(entry).first;
-    if (find_last_consumed_step({entry}) < find_last_consumed_step({position})) position.second = entry.second;
+    const auto consumer = kConsumerVariables[name];
+    consumer.set_value(variables, std::min(step, consumer.find_value(variables).value_or(step)));
   }
 }
 

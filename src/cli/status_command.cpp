@@ -46,7 +46,9 @@ void print_json(const ClusterStatus& status, const StatusReply& reply) {
       {"min_failure_domains", status.min_failure_domains ? Json(*status.min_failure_domains) : Json()},
       {"copies_verified_within_s", status.copies_verified_within_s ? Json(*status.copies_verified_within_s) : Json()},
       {"settings", format_settings_json(reply.settings)},
-      {"origin", reply.variables.contains(kOriginVariable) ? Json::parse(reply.variables.at(kOriginVariable)) : Json()},
+      {"origin", kOriginVariable.is_set(reply.variables)
+                     ? Json::parse(format_run_origin(kOriginVariable.get_value(reply.variables)))
+                     : Json()},
       {"consumers", status.consumers},
       {"waiting_tasks", status.waiting_tasks},
       {"warnings", list_warnings(status, reply)},
@@ -68,7 +70,7 @@ void print_text(const ClusterStatus& status, const StatusReply& reply) {
   if (!reply.settings.empty()) fmt::print("settings: {}\n", format_settings_text(reply.settings));
   if (const std::optional<RunOrigin> origin = find_run_origin(reply.variables)) {
     fmt::print("origin: {}\n", describe_run_origin(origin));
-    const Json differences = Json::parse(reply.variables.at(kOriginVariable)).at("differences");
+    const Json differences = Json::parse(origin->differences);
     for (const auto& [key, values] : differences.items()) {
       fmt::print("  {}: {} -> {}\n", key, values.at("source").dump(), values.at("run").dump());
     }

@@ -33,7 +33,7 @@ std::string find_command_error(const CommandRequest& request) {
     case CommandKind::kRemoveConsumer:
       return is_consumer_name(request.name) ? "" : "the consumer name is invalid";
     case CommandKind::kPrune:
-      return parse_prune_rule(request.name, kPruneVariablePrefix) ? "" : "the prune rule is invalid";
+      return parse_prune_rule(request.name, kPruneVariables.prefix) ? "" : "the prune rule is invalid";
   }
   return fmt::format("unknown command kind {}", static_cast<int>(request.kind));
 }
@@ -116,9 +116,7 @@ bool ClientService::is_draining() const {
 }
 
 void ClientService::record_drained_members() {
-  const Variables& variables = node_.get_control().get_variables();
-  const auto repaired = variables.find(kRepairedEpochVariable);
-  if (!view_ || repaired == variables.end() || repaired->second != std::to_string(view_->get_epoch().value)) return;
+  if (!view_ || kRepairedEpochVariable.find_value(node_.get_control().get_variables()) != view_->get_epoch()) return;
   if (std::exchange(drained_epoch_, view_->get_epoch()) == view_->get_epoch()) return;
   for (const Member& member : view_->get_members()) {
     if (!member.is_draining) continue;
@@ -223,11 +221,9 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
       (request.kind == CommandKind::kSetPosition || request.kind == CommandKind::kFenceConsumer) &&
       request.fencing_token == reply.fencing_token;
   if (!is_valid_position && request.kind != CommandKind::kRemoveConsumer) return reply;
-  const auto position = control.get_variables().find(kConsumerVariablePrefix + request.name);
+  const std::optional<Step> position = kConsumerVariables[request.name].find_value(control.get_variables());
   const bool is_removed = is_consumer_removed(control.get_variables(), request.name, request.removal_id);
-  reply.is_position_logged = position == control.get_variables().end()
-                                 ? reply.is_accepted && is_removed
-                                 : position->second == std::to_string(request.last_read_step.value);
+  reply.is_position_logged = position ? position == request.last_read_step : reply.is_accepted && is_removed;
   if (has_ended(control.get_status().state)) position_writer_.set_position(request.name, request.last_read_step);
   return reply;
 }

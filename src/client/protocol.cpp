@@ -15,14 +15,8 @@ constexpr std::size_t kMaxConsumerNameLength = 64;
 }  // namespace
 
 std::map<std::string, std::uint64_t> list_consumers(const std::map<std::string, std::string>& variables) {
-  const std::string_view prefix = kConsumerVariablePrefix;
   std::map<std::string, std::uint64_t> consumers;
-  for (const auto& [key, value] : variables) {
-    std::uint64_t step = 0;
-    if (key.starts_with(prefix) && absl::SimpleAtoi(value, &step)) {
-      consumers[key.substr(prefix.size())] = step;
-    }
-  }
+  for (const auto& [name, step] : kConsumerVariables.list_values(variables)) consumers[name] = step.value;
   return consumers;
 }
 

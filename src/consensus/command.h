@@ -10,6 +10,7 @@
 #include "base/commit_record.h"
 #include "collective/view.h"
 #include "consensus/recovery_point.h"
+#include "consensus/variable.h"
 
 namespace nudge {
 
@@ -49,13 +50,6 @@ struct EndInvocation {
   std::string reason;
   bool replaces_finish = false;  ///< Otherwise the first outcome is final.
   NUDGE_FIELDS(outcome, reason, replaces_finish)
-};
-
-struct SetVariable {
-  Epoch epoch;  ///< Zero for any.
-  std::string key;
-  std::string value;
-  NUDGE_FIELDS(epoch, key, value)
 };
 
 /// Becomes part of a ChangeMembers, so it is never in the log itself.

@@ -8,14 +8,16 @@
 namespace nudge {
 namespace {
 
-template <typename Value>
-Value parse_json_value(const char* key, const std::string& text) {
-  try {
-    return nlohmann::json::parse(text).get<Value>();
-  } catch (const nlohmann::json::exception& error) {
-    throw_error("the control variable {} is malformed: {}", key, error.what());
-  }
+std::string format_step_set(const StepSet& steps) { return nlohmann::json(steps).dump(); }
+
+StepSet parse_step_set(const std::string& text) {
+  // Retention asks after every commit, and the text grows with the marks.
+  thread_local std::pair<std::string, StepSet> parsed;
+  if (parsed.first != text) parsed = {text, nlohmann::json::parse(text).get<StepSet>()};
+  return parsed.second;
 }
+
+constexpr Variable<StepSet> kMarkedStepsVariable{"application/marked_steps", {format_step_set, parse_step_set}};
 
 }  // namespace
 
@@ -24,24 +26,14 @@ void record_step_mark(const CommitRecord& commit, std::map<std::string, std::str
   if (mark == StepMark::kNone) return;
   StepSet steps = parse_marked_steps(variables);
   steps.append_step(commit.step);
-  variables[kMarkedStepsVariable] = nlohmann::json(steps).dump();
-  if (mark == StepMark::kEnd) variables[kEndRunVariable] = std::to_string(commit.step.value);
+  kMarkedStepsVariable.set_value(variables, steps);
+  if (mark == StepMark::kEnd) kEndRunVariable.set_value(variables, commit.step);
 }
 
-StepSet parse_marked_steps(const std::map<std::string, std::string>& variables) {
-  const auto found = variables.find(kMarkedStepsVariable);
-  if (found == variables.end()) return {};
-  // Retention asks after every commit, and the text grows with the marks.
-  thread_local std::pair<std::string, StepSet> parsed;
-  if (parsed.first != found->second)
-    parsed = {found->second, parse_json_value<StepSet>(kMarkedStepsVariable, found->second)};
-  return parsed.second;
-}
+StepSet parse_marked_steps(const Variables& variables) { return kMarkedStepsVariable.get_value(variables); }
 
-Step limit_final_step(Step final_step, const std::map<std::string, std::string>& variables) {
-  const auto found = variables.find(kEndRunVariable);
-  if (found == variables.end()) return final_step;
-  return std::min(final_step, {parse_json_value<std::uint64_t>(kEndRunVariable, found->second)});
+Step limit_final_step(Step final_step, const Variables& variables) {
+  return std::min(final_step, kEndRunVariable.find_value(variables).value_or(final_step));
 }
 
 }  // namespace nudge

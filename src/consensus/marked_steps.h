@@ -1,24 +1,20 @@
 // The log's record of the committed steps that the application has marked with keep_step or end_run.
 #pragma once
 
-#include <map>
-#include <string>
-
 #include "base/commit_record.h"
 #include "base/step_set.h"
+#include "consensus/variable.h"
 
 namespace nudge {
 
-/// Applying a commit writes them, so that no retention decision can precede the mark.
-inline constexpr const char* kMarkedStepsVariable = "application/marked_steps";
-inline constexpr const char* kEndRunVariable = "application/end_step";
+/// Applying a commit writes this and the marked steps, so that no retention decision can precede the mark.
+inline constexpr Variable<Step> kEndRunVariable{"application/end_step"};
 
 /// Adds the mark of `commit`, if it has one, to `variables`.
 void record_step_mark(const CommitRecord& commit, std::map<std::string, std::string>& variables);
 /// Throws Error if the variable is malformed.
 [[nodiscard]] StepSet parse_marked_steps(const std::map<std::string, std::string>& variables);
-/// `final_step`, or the earlier step in which the application has called end_run. Throws Error if the variable is
-/// malformed.
+/// `final_step`, or the earlier step in which the application has called end_run.
 [[nodiscard]] Step limit_final_step(Step final_step, const std::map<std::string, std::string>& variables);
 
 }  // namespace nudge

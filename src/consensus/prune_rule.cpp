@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include <charconv>
 #include <limits>
 
 namespace nudge {
@@ -25,7 +24,8 @@ std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_vie
 std::string format_prune_file_name(const PruneRule& rule) { return kPruneFilePrefix + format_prune_rule(rule); }
 
 Variables::value_type format_prune_variable(const PruneRule& rule) {
-  return {kPruneVariablePrefix + format_prune_rule(rule), "true"};
+  const SetVariable command = kPruneVariables[format_prune_rule(rule)].create_command({});
+  return {command.key, command.value};
 }
 
 bool is_prune_rule_safe(const PruneRule& rule, const Variables& variables, Step committed_step) {
@@ -34,25 +34,17 @@ bool is_prune_rule_safe(const PruneRule& rule, const Variables& variables, Step 
 
 Step find_last_consumed_step(const Variables& variables) {
   Step minimum{std::numeric_limits<std::uint64_t>::max()};
-  for (auto entry = variables.lower_bound(kConsumerVariablePrefix);
-       entry != variables.end() && entry->first.starts_with(kConsumerVariablePrefix); ++entry) {
-    Step step;
-    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), step.value);
-    minimum = std::min(minimum, step);
-  }
+  for (const auto& [name, step] : kConsumerVariables.list_values(variables)) minimum = std::min(minimum, step);
   return minimum;
 }
 
 std::uint64_t get_removal_id(const Variables& variables, const std::string& name) {
-  std::uint64_t id = 0;
-  if (const auto entry = variables.find(kRemovedConsumerVariablePrefix + name); entry != variables.end())
-    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), id);
-  return id;
+  return kRemovedConsumerVariables[name].get_value(variables);
 }
 
 bool is_consumer_removed(const Variables& variables, const std::string& name, std::uint64_t former_removal_id) {
   const std::uint64_t id = get_removal_id(variables, name);
-  return id != 0 && id != former_removal_id && !variables.contains(kConsumerVariablePrefix + name);
+  return id != 0 && id != former_removal_id && !kConsumerVariables[name].is_set(variables);
 }
 
 }  // namespace nudge

@@ -7,18 +7,17 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "consensus/variable.h"
 
 namespace nudge {
 
-using Variables = std::map<std::string, std::string>;
-
-/// Followed by a name. The value is the last step that the consumer has read, in decimal.
-inline constexpr const char* kConsumerVariablePrefix = "consumer/";
-/// Followed by a name. The tombstone of `remove-consumer`, void while a consumer of that name is registered.
-/// The value is a decimal id, which differs for each removal.
-inline constexpr const char* kRemovedConsumerVariablePrefix = "removed_consumer/";
-/// Followed by the name of a PruneRule. Each rule has its own variable, so concurrent commands cannot undo each other.
-inline constexpr const char* kPruneVariablePrefix = "prune/";
+/// The last step that each consumer has read.
+inline constexpr VariableFamily<Step> kConsumerVariables{"consumer/"};
+/// The tombstone of `remove-consumer`, void while a consumer of that name is registered.
+/// The value is an id, which differs for each removal.
+inline constexpr VariableFamily<std::uint64_t> kRemovedConsumerVariables{"removed_consumer/"};
+/// By the name of a PruneRule. Each rule has its own variable, so concurrent commands cannot undo each other.
+inline constexpr VariableFamily<VariableFlag> kPruneVariables{"prune/"};
 /// Followed by the name of a PruneRule, in a stopped data directory or an archive.
 inline constexpr const char* kPruneFilePrefix = "pruned-";
 

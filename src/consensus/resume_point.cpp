@@ -7,20 +7,26 @@
 namespace nudge {
 namespace {
 
-constexpr const char* kResumePointVariable = "resume_point";
+std::string format_resume_point(const ResumePoint& point) {
+  return fmt::format("{} {}", point.generation.value, point.committed_step.value);
+}
+
+ResumePoint parse_resume_point(const std::string& text) {
+  ResumePoint point;
+  std::istringstream(text) >> point.generation.value >> point.committed_step.value;
+  return point;
+}
+
+constexpr Variable<ResumePoint> kResumePointVariable{"resume_point", {format_resume_point, parse_resume_point}};
 
 }  // namespace
 
 void record_resume_point(const ResumePoint& point, Variables& variables) {
-  variables[kResumePointVariable] = fmt::format("{} {}", point.generation.value, point.committed_step.value);
+  kResumePointVariable.set_value(variables, point);
 }
 
 std::optional<ResumePoint> find_resume_point(const Variables& variables) {
-  const auto entry = variables.find(kResumePointVariable);
-  if (entry == variables.end()) return std::nullopt;
-  ResumePoint point;
-  std::istringstream(entry->second) >> point.generation.value >> point.committed_step.value;
-  return point;
+  return kResumePointVariable.find_value(variables);
 }
 
 }  // namespace nudge

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "base/hash.h"
 
 namespace nudge {
@@ -29,10 +27,7 @@ bool RunTag::conflicts_with(const RunTag& other) const {
 }
 
 CampaignId find_campaign_id(const std::map<std::string, std::string>& variables) {
-  CampaignId id;
-  if (const auto entry = variables.find(kCampaignVariable); entry != variables.end())
-    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), id.value);
-  return id;
+  return kCampaignVariable.get_value(variables);
 }
 
 RunKeyHash hash_run_key(const RunKey& key) { return {hash_bytes(flatten_chain(encode(key)).get_bytes()).low | 1U}; }
@@ -40,10 +35,8 @@ RunKeyHash hash_run_key(const RunKey& key) { return {hash_bytes(flatten_chain(en
 RunKey create_run_key(const RunIdentity& identity, const std::map<std::string, std::string>& variables) {
   const RunOrigin origin = find_run_origin(variables).value_or(RunOrigin{});
   RunKey key{identity, origin.step, origin.digest};
-  const std::string prefix = kInputFileVariablePrefix;
-  for (auto entry = variables.upper_bound(prefix); entry != variables.end() && entry->first.starts_with(prefix);
-       ++entry)
-    key.input_file_hashes[entry->first.substr(prefix.size())] = entry->second;
+  key.input_file_hashes = kInputFileVariables.list_values(variables);
+  key.input_file_hashes.erase("");
   return key;
 }
 

@@ -22,8 +22,7 @@ using RunKeyHash = Identifier<struct RunKeyHashTag>;
 /// differ in it.
 using CampaignId = Identifier<struct CampaignIdTag>;
 
-/// The CampaignId in decimal.
-inline constexpr const char* kCampaignVariable = "campaign";
+inline constexpr Variable<CampaignId> kCampaignVariable{"campaign"};
 
 /// Names a run in the messages between clients and nodes. A field is zero while it is unknown.
 struct RunTag {

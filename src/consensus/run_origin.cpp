@@ -8,8 +8,7 @@
 
 namespace nudge {
 
-std::string format_run_origin(const RunOrigin& origin, const RunIdentity& source_identity,
-                              const RunIdentity& identity) {
+std::string format_identity_differences(const RunIdentity& source_identity, const RunIdentity& identity) {
   const auto find_value = [](const RunIdentity& entries, const std::string& key) {
     return entries.contains(key) ? nlohmann::json(entries.at(key)) : nlohmann::json();
   };
@@ -20,29 +19,30 @@ std::string format_run_origin(const RunOrigin& origin, const RunIdentity& source
     const nlohmann::json values{{"source", find_value(source_identity, key)}, {"run", find_value(identity, key)}};
     if (values["source"] != values["run"]) differences[key] = values;
   }
+  return differences.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string format_run_origin(const RunOrigin& origin) {
   nlohmann::json json{{"directories", origin.directories},
                       {"step", origin.step.value},
                       {"digest", origin.digest},
-                      {"differences", differences}};
+                      {"differences", nlohmann::json::parse(origin.differences)}};
   if (!origin.archive_directory.empty()) json["archive_directory"] = origin.archive_directory;
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-std::optional<RunOrigin> find_run_origin(const std::map<std::string, std::string>& variables) {
-  const auto variable = variables.find(kOriginVariable);
-  if (variable == variables.end()) return std::nullopt;
-  try {
-    const nlohmann::json json = nlohmann::json::parse(variable->second);
-    RunOrigin origin;
-    json.at("directories").get_to(origin.directories);
-    json.at("step").get_to(origin.step.value);
-    json.at("digest").get_to(origin.digest);
-    origin.archive_directory = json.value("archive_directory", "");
-    return origin;
-  } catch (const nlohmann::json::exception& error) {
-    throw_error("the control variable {} is malformed: {}", kOriginVariable, error.what());
-  }
+RunOrigin parse_run_origin(const std::string& text) {
+  const nlohmann::json json = nlohmann::json::parse(text);
+  RunOrigin origin;
+  json.at("directories").get_to(origin.directories);
+  json.at("step").get_to(origin.step.value);
+  json.at("digest").get_to(origin.digest);
+  origin.archive_directory = json.value("archive_directory", "");
+  origin.differences = json.value("differences", nlohmann::json::object()).dump();
+  return origin;
 }
+
+std::optional<RunOrigin> find_run_origin(const Variables& variables) { return kOriginVariable.find_value(variables); }
 
 std::string describe_run_origin(const std::optional<RunOrigin>& origin) {
   if (!origin) return "step 0";

@@ -11,8 +11,6 @@
 
 namespace nudge {
 
-/// Set when the run is founded, and never changed. docs/reference/control-files.md gives the format.
-inline constexpr const char* kOriginVariable = "origin";
 /// Follows the refusal of a resume with another identity.
 inline constexpr const char* kContinuationAdvice =
     "To continue it with this build and input, pass it as --from, with a new --data-dir and a new --archive";
@@ -23,15 +21,20 @@ struct RunOrigin {
   std::string digest;  ///< Of `step` in the source, in hexadecimal.
   /// The source's own archive, if it was read beside `directories`. Otherwise empty.
   std::filesystem::path archive_directory;
+  /// The entries in which the two identities differ, as a JSON object. See format_identity_differences.
+  std::string differences = "{}";
 
   [[nodiscard]] bool has_same_state(const RunOrigin& other) const {
     return step == other.step && digest == other.digest;
   }
 };
 
-/// The value of kOriginVariable, which also lists the entries in which the two identities differ.
-[[nodiscard]] std::string format_run_origin(const RunOrigin& origin, const RunIdentity& source_identity,
-                                            const RunIdentity& identity);
+[[nodiscard]] std::string format_identity_differences(const RunIdentity& source_identity, const RunIdentity& identity);
+/// As JSON. docs/reference/control-files.md gives the format.
+[[nodiscard]] std::string format_run_origin(const RunOrigin& origin);
+[[nodiscard]] RunOrigin parse_run_origin(const std::string& text);
+/// Set when the run is founded, and never changed.
+inline constexpr Variable<RunOrigin> kOriginVariable{"origin", {format_run_origin, parse_run_origin}};
 /// Returns nothing for a run that started at step 0. Throws Error if the variable is malformed.
 [[nodiscard]] std::optional<RunOrigin> find_run_origin(const std::map<std::string, std::string>& variables);
 /// For example "step 400 of /project/run", or "step 0".

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "consensus/variable.h"
 
 namespace nudge {
 
@@ -18,7 +19,8 @@ using RunIdentity = std::map<std::string, std::string>;
 
 /// Precedes a parameter's name in the key of a control variable that holds the hash of the file that it named at the
 /// run's founding. The prefix alone is the key of a variable which shows that the files were recorded.
-inline constexpr const char* kInputFileVariablePrefix = "input_file/";
+inline constexpr VariableFamily<std::string> kInputFileVariables{"input_file/"};
+inline constexpr Variable<VariableFlag> kInputFilesRecordedVariable{kInputFileVariables.prefix};
 
 /// Settings of an invocation. A resumed run takes the new values.
 struct RunSettings {

@@ -61,9 +61,7 @@ SettingMap read_stored_settings(const RunSettings& settings, const std::map<std:
   SettingMap values{{kCommitIntervalSetting, format_count_setting(settings.commit_interval)},
                     {kKeepLastSetting, format_count_setting(settings.keep_last)},
                     {kKeepEverySetting, format_count_setting(settings.keep_every)}};
-  for (const auto& [key, value] : variables) {
-    if (key.starts_with(kSettingVariablePrefix)) values[key.substr(std::strlen(kSettingVariablePrefix))] = value;
-  }
+  for (const auto& [name, value] : kSettingVariables.list_values(variables)) values[name] = value;
   upgrade_settings(values);
   return values;
 }
@@ -71,7 +69,7 @@ SettingMap read_stored_settings(const RunSettings& settings, const std::map<std:
 void write_stored_settings(const SettingMap& values, std::map<std::string, std::string>& variables) {
   // Empty values are stored too, so that they override what a node with a stale disk assumes.
   for (const auto& [name, value] : values) {
-    if (name != kConsumerSetting) variables[kSettingVariablePrefix + name] = value;
+    if (name != kConsumerSetting) kSettingVariables[name].set_value(variables, value);
   }
 }
 

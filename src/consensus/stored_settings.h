@@ -23,8 +23,8 @@ inline constexpr const char* kAuditFractionSetting = "audit-fraction";
 /// Sorted names, separated by commas. It is not stored: the run stores the position of each consumer instead.
 inline constexpr const char* kConsumerSetting = "consumer";
 
-/// Followed by the name of a setting.
-inline constexpr const char* kSettingVariablePrefix = "setting/";
+/// By the name of a setting.
+inline constexpr VariableFamily<std::string> kSettingVariables{"setting/"};
 
 /// The settings with which one node would start an invocation.
 struct SettingsRequest {

@@ -86,13 +86,13 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
 }
 
 NodeIdentity build_node_identity(const Application& application, std::uint64_t scale) {
-  NodeIdentity identity{
-      build_run_identity(application, scale), hash_libraries(true), {{kInputFileVariablePrefix, "true"}}};
+  NodeIdentity identity{build_run_identity(application, scale), hash_libraries(true)};
+  kInputFilesRecordedVariable.set_value(identity.input_file_variables);
   for (const auto& [name, value] : application.get_configuration()) {
     if (!is_file_parameter(name, value)) continue;
     const std::string hash = hash_file(value);
     identity.invocation[describe_named_file(name, value)] = hash;
-    identity.input_file_variables[kInputFileVariablePrefix + name] = hash;
+    kInputFileVariables[name].set_value(identity.input_file_variables, hash);
   }
   return identity;
 }
@@ -102,9 +102,9 @@ std::string describe_input_file_difference(const RunIdentity& identity,
   RunIdentity stored;
   RunIdentity local;
   for (const auto& [name, value] : extract_configuration(identity)) {
-    const auto variable = variables.find(kInputFileVariablePrefix + name);
-    if (name.empty() || variable == variables.end()) continue;
-    stored[describe_named_file(name, value)] = variable->second;
+    const std::optional<std::string> hash = kInputFileVariables[name].find_value(variables);
+    if (name.empty() || !hash) continue;
+    stored[describe_named_file(name, value)] = *hash;
     local[describe_named_file(name, value)] = is_file_parameter(name, value) ? hash_file(value) : "absent";
   }
   return describe_identity_difference(stored, local);

@@ -19,7 +19,7 @@ struct NodeIdentity {
   RunIdentity run;
   /// The system's I/O libraries, and the files that the configuration names. The nodes must agree on it.
   RunIdentity invocation;
-  /// The hashes of those files, which a run stores at its founding. See kInputFileVariablePrefix.
+  /// The hashes of those files, which a run stores at its founding. See kInputFileVariables.
   std::map<std::string, std::string> input_file_variables;
 };
 

@@ -11,7 +11,7 @@ constexpr Duration kArchiveReadRetryDelay = std::chrono::seconds(10);
 
 std::optional<ArchivedRun> open_archive_or_origin(const ControlOptions& options, const ReplicatedState& state) {
   std::optional<ArchivedRun> archive = options.open_archive ? options.open_archive() : std::nullopt;
-  const bool may_have_origin = state.committed_step == Step{} || state.variables.contains(kOriginVariable);
+  const bool may_have_origin = state.committed_step == Step{} || kOriginVariable.is_set(state.variables);
   if (!archive && may_have_origin && options.open_origin) return options.open_origin(state.variables);
   return archive;
 }

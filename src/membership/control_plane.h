@@ -79,8 +79,8 @@ struct ControlOptions {
   Timeouts timeouts;
 };
 
-/// A draining node exits once this variable holds the current epoch in decimal.
-inline constexpr const char* kRepairedEpochVariable = "storage/repaired_epoch";
+/// A draining node exits once this variable holds the current epoch.
+inline constexpr Variable<Epoch> kRepairedEpochVariable{"storage/repaired_epoch"};
 
 enum class RunState : std::uint8_t { kRunning, kRecovering, kPaused, kFinished, kFailed };
 
@@ -203,6 +203,8 @@ class ControlPlane {
   [[nodiscard]] virtual const std::map<std::string, std::string>& get_variables() const = 0;
   /// An empty `value` erases. With a nonzero `epoch` the request is void once that epoch has ended.
   virtual void set_variable(const std::string& key, const std::string& value, Epoch epoch = {}) = 0;
+  /// The same, for the result of Variable::create_command.
+  void submit_variable(const SetVariable& command) { set_variable(command.key, command.value, command.epoch); }
 };
 
 /// Reads this node's control files. Throws Error if they are of another run identity or a newer format.

@@ -502,7 +502,7 @@ TEST_F(FailoverTest, DrainedCoordinatorHandsOverAndExits) {
   cluster.get_simulator().run_for(3s);
   ASSERT_TRUE(cluster.get_machine(index).is_running());
   EXPECT_NE(cluster.find_coordinator(), index);
-  control.set_variable(kRepairedEpochVariable, std::to_string(cluster.get_latest_epoch().value));
+  control.set_variable(kRepairedEpochVariable.key, std::to_string(cluster.get_latest_epoch().value));
   EXPECT_TRUE(cluster.wait_until_running(4));
   EXPECT_EQ(cluster.get_machine(index).get_exit_status().value_or(ExitStatus{ExitCode::kFailed}).code,
             ExitCode::kFinished);

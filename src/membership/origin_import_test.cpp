@@ -21,8 +21,8 @@ class OriginImport : public testing::Test {
     };
     cluster_.get_node_options().open_origin = [read_commits](const auto& /*variables*/) {
       const RunIdentity identity{{"build", "test"}};
-      const std::string origin = format_run_origin({{"/source"}, kOriginStep}, identity, identity);
-      return ArchivedRun{identity, kOriginStep, {{kOriginVariable, origin}}, read_commits};
+      const std::string origin = format_run_origin({{"/source"}, kOriginStep});
+      return ArchivedRun{identity, kOriginStep, {{kOriginVariable.key, origin}}, read_commits};
     };
   }
 

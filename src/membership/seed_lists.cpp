@@ -8,13 +8,13 @@
 namespace nudge {
 namespace {
 
-/// Followed by the addresses, separated by commas.
-constexpr std::string_view kSeedListVariablePrefix = "join_list/";
+/// By the addresses, separated by commas.
+constexpr VariableFamily<VariableFlag> kSeedListVariables{"join_list/"};
 /// The coordinator contacts 2 addresses of each list on every tick.
 constexpr std::size_t kMaxSeedListCount = 16;
 
 SetVariable format_seed_list(const SeedList& seeds) {
-  return {.key = fmt::format("{}{}", kSeedListVariablePrefix, fmt::join(seeds, ",")), .value = "true"};
+  return kSeedListVariables[fmt::to_string(fmt::join(seeds, ","))].create_command({});
 }
 
 }  // namespace
@@ -26,16 +26,15 @@ SeedList select_founding_seeds(const std::vector<Address>& join_addresses) {
 
 std::set<SeedList> read_seed_lists(const std::map<std::string, std::string>& variables) {
   std::set<SeedList> lists;
-  for (auto entry = variables.lower_bound(std::string(kSeedListVariablePrefix));
-       entry != variables.end() && entry->first.starts_with(kSeedListVariablePrefix); ++entry) {
-    const SeedList seeds = absl::StrSplit(entry->first.substr(kSeedListVariablePrefix.size()), ',');
+  for (const auto& [name, flag] : kSeedListVariables.list_values(variables)) {
+    const SeedList seeds = absl::StrSplit(name, ',');
     lists.insert(seeds);
   }
   return lists;
 }
 
 std::map<std::string, std::string> erase_seed_lists(std::map<std::string, std::string> variables) {
-  std::erase_if(variables, [](const auto& entry) { return entry.first.starts_with(kSeedListVariablePrefix); });
+  std::erase_if(variables, [](const auto& entry) { return kSeedListVariables.contains_key(entry.first); });
   return variables;
 }
 

@@ -136,8 +136,7 @@ bool Shutdown::is_drained() const {
   if (!state_) return false;
   const Member* self = state_->find_member(platform_.process.get_node_id());
   if (self == nullptr || !self->is_draining) return false;
-  const auto repaired = state_->variables.find(kRepairedEpochVariable);
-  return repaired != state_->variables.end() && repaired->second == std::to_string(state_->epoch.value) &&
+  return kRepairedEpochVariable.find_value(state_->variables) == state_->epoch &&
          find_server(state_->configuration, self->id) == nullptr;
 }
 

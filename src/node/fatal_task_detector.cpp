@@ -120,7 +120,7 @@ void FatalTaskDetector::publish_calls_of(const Member& lost_member, const Incide
     context_.platform.process.log(LogLevel::kWarning, incidents.back().format_message());
   }
   if (incidents.size() > former_count)
-    context_.control.set_variable(kIncidentVariablePrefix + lost_member.name, encode_incidents(incidents));
+    context_.control.submit_variable(kIncidentVariables[lost_member.name].create_command(incidents));
 }
 
 std::uint64_t FatalTaskDetector::on_call_begin(const ApplicationCall& call) {

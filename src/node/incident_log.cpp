@@ -48,9 +48,8 @@ std::vector<Incident> decode_incidents(const std::string& text) {
 IncidentLog::IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
                          Epoch first_epoch)
     : view_(view), committed_step_(committed_step) {
-  for (auto entry = variables.lower_bound(kIncidentVariablePrefix);
-       entry != variables.end() && entry->first.starts_with(kIncidentVariablePrefix); ++entry) {
-    for (Incident& incident : decode_incidents(entry->second)) {
+  for (auto& [node_name, incidents] : kIncidentVariables.list_values(variables)) {
+    for (Incident& incident : incidents) {
       if (incident.epoch >= first_epoch) incidents_.push_back(std::move(incident));
     }
   }

@@ -7,13 +7,10 @@
 #include <vector>
 
 #include "collective/view.h"
+#include "consensus/variable.h"
 #include "engine/step_failure.h"
 
 namespace nudge {
-
-/// Followed by a node's name. That node's newest incidents are the value of this replicated variable.
-/// The variables are stored, so a change of the encoding needs another prefix.
-inline constexpr const char* kIncidentVariablePrefix = "incidents/1/";
 
 /// `task` may be empty.
 [[nodiscard]] std::string format_fault(const std::string& task, const std::string& cause);
@@ -44,6 +41,9 @@ struct Incident {
 
 [[nodiscard]] std::string encode_incidents(const std::vector<Incident>& incidents);
 [[nodiscard]] std::vector<Incident> decode_incidents(const std::string& text);
+/// The newest incidents of each node, by its name. They are stored, so a change of the encoding needs another prefix.
+inline constexpr VariableFamily<std::vector<Incident>> kIncidentVariables{"incidents/1/",
+                                                                          {encode_incidents, decode_incidents}};
 
 /// A snapshot of the replicated variables. An incident is *open* until its step is committed.
 class IncidentLog {

@@ -15,7 +15,7 @@ class IncidentLogTest : public testing::Test {
     // An incarnation has at most one incident.
     const NodeId node_id{node_number + 100 * incidents.size()};
     incidents.push_back({kind, fmt::format("n{}", node_number), node_id, Epoch{2}, step, task, "failed", 10s});
-    variables_[kIncidentVariablePrefix + incidents.back().node_name] = encode_incidents(incidents);
+    variables_[kIncidentVariables.prefix + incidents.back().node_name] = encode_incidents(incidents);
     return incidents.back();
   }
 

@@ -23,11 +23,14 @@ void resolve_invocation_settings(SettingsRequest request, Step default_final_ste
   state.settings.final_step = limit_final_step(state.settings.final_step, state.variables);
   const Step released_step = parse_retention_state(state.variables).archived;
   if (released_step != Step{} && get_setting(values, kArchiveSetting) != get_setting(stored, kArchiveSetting))
-    state.variables[kFormerArchiveStepVariable] = std::to_string(released_step.value);
+    kFormerArchiveStepVariable.set_value(state.variables, released_step);
   write_stored_settings(values, state.variables);
   const std::vector<std::string> consumers =
       absl::StrSplit(get_setting(values, kConsumerSetting), ',', absl::SkipEmpty());
-  for (const std::string& consumer : consumers) state.variables.emplace(kConsumerVariablePrefix + consumer, "0");
+  for (const std::string& name : consumers) {
+    const auto consumer = kConsumerVariables[name];
+    if (!consumer.is_set(state.variables)) consumer.set_value(state.variables, Step{});
+  }
   limit_prune_rules(state.committed_step, state.variables);
   preserve_kept_steps(apply_settings({}, stored), state.settings, state.committed_step, state.variables);
 }

@@ -27,7 +27,7 @@ void record_input_files(Variables files, Disk* archive, ReplicatedState& state) 
   const std::optional<Buffer> file =
       archive == nullptr ? std::nullopt : archive->read_if_present(kArchiveIdentityName, 0, kMaxManifestBytes);
   const std::optional<ArchiveManifest> owner = decode_manifest_if_intact(file.value_or(Buffer{}));
-  if (owner && owner->run_identity == state.identity && owner->variables.contains(kInputFileVariablePrefix))
+  if (owner && owner->run_identity == state.identity && kInputFilesRecordedVariable.is_set(owner->variables))
     std::erase_if(files, [&](const auto& entry) { return !owner->variables.contains(entry.first); });
   state.variables.merge(files);
 }
@@ -38,7 +38,7 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
                               request = options.settings_request, files = options.input_file_variables](
                                  const RunSettings& former_settings, ReplicatedState& state) {
     resolve_invocation_settings(request, default_final_step, former_settings, state);
-    if (!state.variables.contains(kInputFileVariablePrefix)) record_input_files(files, archive, state);
+    if (!kInputFilesRecordedVariable.is_set(state.variables)) record_input_files(files, archive, state);
     record_initial_data(application, state.committed_step, state.variables);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);

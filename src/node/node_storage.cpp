@@ -224,7 +224,7 @@ class NodeStorage final : public Storage {
     RetentionState state = context_.retention.get_target_state();
     archiver_.amend_retention(state);
     if (!context_.is_root() || state == context_.retention.get_logged_state()) return;
-    context_.control.set_variable(kRetentionVariable, format_retention_state(state), context_.view->get_epoch());
+    context_.control.submit_variable(kRetentionVariable.create_command(state, context_.view->get_epoch()));
   }
 
   /// Nothing restores copies once the run is complete. A stop does not wait: it may have a deadline, and is resumed.
@@ -233,10 +233,9 @@ class NodeStorage final : public Storage {
         context_.control.get_status().state == RunState::kFailed)
       return {};
     const TimePoint now = context_.platform.clock.get_time();
-    const auto entry = context_.control.get_variables().find(kRepairProgressVariable);
-    const bool is_repairing = entry != context_.control.get_variables().end();
-    if (!is_repairing && final_disk_check_.is_complete()) return earliest_exit_time_ - now;
-    const std::string progress = is_repairing ? entry->second : "probing the disks";
+    const auto logged_progress = kRepairProgressVariable.find_value(context_.control.get_variables());
+    if (!logged_progress && final_disk_check_.is_complete()) return earliest_exit_time_ - now;
+    const std::string progress = logged_progress.value_or("probing the disks");
     if (std::exchange(repair_progress_, progress) != progress) repair_deadline_ = now + kRepairProgressTimeout;
     if (now >= repair_deadline_) {
       context_.log(LogLevel::kWarning, "repair has stalled ({}): saved steps may have fewer than 3 copies",

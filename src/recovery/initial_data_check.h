@@ -4,12 +4,13 @@
 #include <optional>
 
 #include "base/check.h"
+#include "consensus/variable.h"
 #include "nudge/core.h"
 
 namespace nudge {
 
 /// Holds the fingerprint of the files from which the run has started.
-inline constexpr const char* kInitialDataVariable = "application/initial_data";
+inline constexpr Variable<std::string> kInitialDataVariable{"application/initial_data"};
 
 /// At the start of an invocation after `committed_step`. Throws Error if the files are needed and unusable.
 void record_initial_data(const Application& application, Step committed_step,

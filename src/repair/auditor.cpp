@@ -53,8 +53,7 @@ std::string describe_history_progress(const HistoryCopies& history, bool has_los
 }  // namespace
 
 bool is_repair_unfinished(const Variables& variables) {
-  const auto progress = variables.find(kRepairProgressVariable);
-  return progress != variables.end() && progress->second != kCountingProgress;
+  return kRepairProgressVariable.find_value(variables).value_or(kCountingProgress) != kCountingProgress;
 }
 
 void Auditor::DiskInventory::merge_result(const DiskInventory& other) {
@@ -98,7 +97,7 @@ Auditor::Auditor(StorageContext& context, const ReplicaStore& store, const Scrub
     is_round_requested_ = true;
     // The nodes must not exit before the round. After the last proposal, some may be exiting already.
     if (context_.committed_step > Step{} && proposed_step_ < context_.control.get_settings().final_step &&
-        !context_.control.get_variables().contains(kRepairProgressVariable))
+        !kRepairProgressVariable.is_set(context_.control.get_variables()))
       publish_progress(kCountingProgress);
     if (std::exchange(round_interval_, kMinRoundInterval) != kMinRoundInterval) round_timer_.cancel();
     schedule_round();
@@ -125,7 +124,7 @@ void Auditor::on_view() {
   const std::uint32_t previous_domain_count =
       std::exchange(available_domain_count_, count_available_domains(*context_.view));
   may_members_have_exited_ =
-      !is_first_view && context_.has_run_ended() && !context_.control.get_variables().contains(kRepairProgressVariable);
+      !is_first_view && context_.has_run_ended() && !kRepairProgressVariable.is_set(context_.control.get_variables());
   if (!context_.is_root()) return;
   // A cluster that starts on one machine, as under `run`, is warned of by `status` alone.
   if (available_domain_count_ < kReplicaCount && available_domain_count_ != std::max(previous_domain_count, 1U)) {
@@ -137,14 +136,14 @@ void Auditor::on_view() {
   request_audit();
   // The epochs that exiting nodes cause must not hold up the others.
   is_publishing_progress_ = is_first_view || context_.control.get_status().state != RunState::kFinished ||
-                            context_.control.get_variables().contains(kRepairProgressVariable);
+                            kRepairProgressVariable.is_set(context_.control.get_variables());
   if (context_.committed_step > Step{} && !is_repair_unfinished(context_.control.get_variables()))
     publish_progress(kCountingProgress);
 }
 
 void Auditor::publish_progress(const std::string& progress) {
   if (!is_publishing_progress_) return;
-  context_.control.set_variable(kRepairProgressVariable, progress, context_.view->get_epoch());
+  context_.control.submit_variable(kRepairProgressVariable.create_command(progress, context_.view->get_epoch()));
 }
 
 void Auditor::on_commit() {
@@ -354,10 +353,11 @@ bool Auditor::detect_lost_commits(const std::vector<CommitRange>& absent_ranges,
   const bool is_overdue = !absent_ranges.empty() && now - absence_start_time_ >= kAbsentCommitTimeout;
   const bool was_loss_logged =
       std::exchange(has_lost_commits_, is_overdue && now - pending_import_time_ >= kAbsentCommitTimeout);
-  if (has_lost_commits_ || context_.control.get_variables().contains(kLostCommitsVariable)) {
-    context_.control.set_variable(
-        kLostCommitsVariable, has_lost_commits_ ? format_lost_commits(context_.view->get_epoch(), absent_ranges) : "",
-        context_.view->get_epoch());
+  if (has_lost_commits_ || kLostCommitsVariable.is_set(context_.control.get_variables())) {
+    const Epoch epoch = context_.view->get_epoch();
+    context_.control.submit_variable(has_lost_commits_
+                                         ? kLostCommitsVariable.create_command({epoch, absent_ranges}, epoch)
+                                         : kLostCommitsVariable.create_erase_command(epoch));
   }
   if (!is_overdue) return false;
   std::string loss = describe_lost_commits(absent_ranges.front());
@@ -407,7 +407,7 @@ void Auditor::finish_round(const Scope& scope, const DiskInventory& survey, Find
   if (is_repaired && !is_round_requested_ && on_repaired_) std::exchange(on_repaired_, nullptr)();
   if (is_repaired && has_draining_member()) {
     const Epoch epoch = context_.view->get_epoch();
-    context_.control.set_variable(kRepairedEpochVariable, fmt::format("{}", epoch), epoch);
+    context_.control.submit_variable(kRepairedEpochVariable.create_command(epoch, epoch));
   }
   // A failure domain without a writable disk is polled until it has one.
   const bool lacks_domains = findings.min_failure_domains < available_domain_count_ ||

@@ -15,7 +15,7 @@
 namespace nudge {
 
 /// Set while saved steps may lack copies. Its value changes with each round that makes progress.
-inline constexpr const char* kRepairProgressVariable = "storage/repair_progress";
+inline constexpr Variable<std::string> kRepairProgressVariable{"storage/repair_progress"};
 
 /// True if the last logged audit round found something to repair.
 [[nodiscard]] bool is_repair_unfinished(const Variables& variables);

@@ -5,7 +5,7 @@
 namespace nudge {
 namespace {
 
-constexpr const char* kFinalDiskCheckVariable = "storage/final_disk_check";
+constexpr Variable<std::string> kFinalDiskCheckVariable{"storage/final_disk_check"};
 
 }  // namespace
 
@@ -28,9 +28,7 @@ void FinalDiskCheck::on_commit() {
 }
 
 bool FinalDiskCheck::is_complete() const {
-  const Variables& variables = context_.control.get_variables();
-  const auto entry = variables.find(kFinalDiskCheckVariable);
-  return entry != variables.end() && entry->second == format_invocation_id();
+  return kFinalDiskCheckVariable.find_value(context_.control.get_variables()) == format_invocation_id();
 }
 
 std::string FinalDiskCheck::format_invocation_id() const {
@@ -39,7 +37,8 @@ std::string FinalDiskCheck::format_invocation_id() const {
 }
 
 void FinalDiskCheck::log_completion() {
-  context_.control.set_variable(kFinalDiskCheckVariable, format_invocation_id(), context_.view->get_epoch());
+  context_.control.submit_variable(
+      kFinalDiskCheckVariable.create_command(format_invocation_id(), context_.view->get_epoch()));
 }
 
 }  // namespace nudge

@@ -106,20 +106,25 @@ bool may_import_commits(const std::map<std::string, std::string>& variables, con
          range.previous_step < std::max(retention.archived, archive.kept_steps.get_last_step());
 }
 
-std::string format_lost_commits(Epoch epoch, const std::vector<CommitRange>& ranges) {
-  std::string text = fmt::format("{}", epoch);
-  for (const CommitRange& range : ranges) text += fmt::format(" {} {}", range.previous_step, range.last_step);
+std::string format_lost_commits(const LostCommits& lost) {
+  std::string text = fmt::format("{}", lost.epoch);
+  for (const CommitRange& range : lost.ranges) text += fmt::format(" {} {}", range.previous_step, range.last_step);
   return text;
 }
 
-std::optional<CommitRange> find_lost_commits(const std::map<std::string, std::string>& variables, Epoch epoch,
-                                             Step step) {
-  const auto found = variables.find(kLostCommitsVariable);
-  if (found == variables.end()) return std::nullopt;
-  std::istringstream stream(found->second);
+LostCommits parse_lost_commits(const std::string& text) {
+  std::istringstream stream(text);
   stream.imbue(std::locale::classic());
-  if (Epoch loss_epoch; !(stream >> loss_epoch.value) || loss_epoch != epoch) return std::nullopt;
-  for (CommitRange range; stream >> range.previous_step.value >> range.last_step.value;) {
+  LostCommits lost;
+  stream >> lost.epoch.value;
+  for (CommitRange range; stream >> range.previous_step.value >> range.last_step.value;) lost.ranges.push_back(range);
+  return lost;
+}
+
+std::optional<CommitRange> find_lost_commits(const Variables& variables, Epoch epoch, Step step) {
+  const LostCommits lost = kLostCommitsVariable.get_value(variables);
+  if (lost.epoch != epoch) return std::nullopt;
+  for (const CommitRange& range : lost.ranges) {
     if (range.contains(step)) return range;
   }
   return std::nullopt;

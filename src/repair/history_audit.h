@@ -7,13 +7,17 @@
 #include <vector>
 
 #include "base/history_health.h"
+#include "consensus/variable.h"
 #include "storage/placement.h"
 #include "storage/segment_format.h"
 
 namespace nudge {
 
-/// The commits that no member has, as format_lost_commits gives them.
-inline constexpr const char* kLostCommitsVariable = "storage/lost_commits";
+/// The commits that no member of `epoch` has.
+struct LostCommits {
+  Epoch epoch;
+  std::vector<CommitRange> ranges;
+};
 
 struct IncompleteHistory {
   Rank rank = 0;
@@ -37,7 +41,10 @@ struct HistoryCopies {
                                                  const std::vector<IncompleteHistory>& incomplete_histories,
                                                  const std::vector<NodeId>& unwritable_ids);
 
-[[nodiscard]] std::string format_lost_commits(Epoch epoch, const std::vector<CommitRange>& ranges);
+[[nodiscard]] std::string format_lost_commits(const LostCommits& lost);
+[[nodiscard]] LostCommits parse_lost_commits(const std::string& text);
+inline constexpr Variable<LostCommits> kLostCommitsVariable{"storage/lost_commits",
+                                                            {format_lost_commits, parse_lost_commits}};
 /// The range of kLostCommitsVariable that contains `step`, if it was found in `epoch`. A new member may have it.
 [[nodiscard]] std::optional<CommitRange> find_lost_commits(const std::map<std::string, std::string>& variables,
                                                            Epoch epoch, Step step);

@@ -221,8 +221,8 @@ TEST(Repair, DrainMovesCopiesAway) {
   cluster.drain_node(2);
   ASSERT_TRUE(cluster.commit_steps(1));
   const Variables& variables = cluster.get_log().variables;
-  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return variables.contains(kRepairedEpochVariable); }, 60s));
-  EXPECT_EQ(variables.at(kRepairedEpochVariable), "2");
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return kRepairedEpochVariable.is_set(variables); }, 60s));
+  EXPECT_EQ(variables.at(kRepairedEpochVariable.key), "2");
   cluster.get_machine(2).kill();
   expect_three_copies_of_all_steps(cluster);
 }

@@ -50,7 +50,7 @@ class ArchiveImport : public testing::Test {
   bool wait_for_lost_commits() {
     for (int second = 0; second < 60; ++second) {
       get_simulator().run_for(1s);
-      if (get_control().get_variables().contains(kLostCommitsVariable)) return true;
+      if (kLostCommitsVariable.is_set(get_control().get_variables())) return true;
     }
     return false;
   }

@@ -1,11 +1,9 @@
 #include "storage/placement_rotator.h"
 
-#include <absl/strings/numbers.h>
-
 namespace nudge {
 namespace {
 
-constexpr const char* kPlacementSeedVariable = "storage/placement_seed";
+constexpr Variable<std::uint64_t> kPlacementSeedVariable{"storage/placement_seed"};
 constexpr Duration kSeedCheckInterval = std::chrono::milliseconds(250);
 /// A seed lasts until it has placed this much on a disk, and 1 / kSeedsPerDisk of all that the disk holds. A change
 /// opens two links per node, so changes get rarer as a campaign goes on.
@@ -16,11 +14,7 @@ constexpr std::uint64_t kMinRetainedCommitCount = 8;
 
 }  // namespace
 
-std::uint64_t get_placement_seed(const Variables& variables) {
-  const auto found = variables.find(kPlacementSeedVariable);
-  std::uint64_t seed = 0;
-  return found != variables.end() && absl::SimpleAtoi(found->second, &seed) ? seed : 0;
-}
+std::uint64_t get_placement_seed(const Variables& variables) { return kPlacementSeedVariable.get_value(variables); }
 
 PlacementRotator::PlacementRotator(StorageContext& context, const ReplicaStore& store)
     : context_(context), store_(store), check_timer_(context.platform.clock, [this] { change_seed_if_due(); }) {}
@@ -46,8 +40,8 @@ void PlacementRotator::change_seed_if_due() {
     }
   }
   if (!context_.is_root() || seed_bytes < std::max(kMinBytesPerSeed, total_bytes / kSeedsPerDisk)) return;
-  context_.control.set_variable(kPlacementSeedVariable, fmt::format("{}", context_.committed_step),
-                                context_.view->get_epoch());
+  context_.control.submit_variable(
+      kPlacementSeedVariable.create_command(context_.committed_step.value, context_.view->get_epoch()));
 }
 
 }  // namespace nudge

@@ -13,7 +13,10 @@ namespace {
 
 /// Each former --commit-interval, by the last step to which it applied. --keep-last counts commits across them.
 using IntervalHistory = std::map<std::uint64_t, std::uint64_t>;
-constexpr const char* kIntervalHistoryVariable = "storage/commit_intervals";
+constexpr Variable<IntervalHistory> kIntervalHistoryVariable{
+    "storage/commit_intervals",
+    {[](const IntervalHistory& intervals) { return nlohmann::json(intervals).dump(); },
+     [](const std::string& text) { return nlohmann::json::parse(text).get<IntervalHistory>(); }}};
 
 std::uint64_t find_period(const RetentionState& state, Step step) {
   const auto next = state.periods.upper_bound(step.value);
@@ -26,22 +29,8 @@ std::uint64_t get_window_size(const RunSettings& settings) {
   return std::max<std::uint64_t>(settings.keep_last, 1);
 }
 
-/// Calls `read` with the value of the variable `key`, if it is set. Throws Error if it is malformed.
-void read_json_variable(const Variables& variables, const char* key,
-                        const std::function<void(const nlohmann::json&)>& read) {
-  const auto found = variables.find(key);
-  if (found == variables.end()) return;
-  try {
-    read(nlohmann::json::parse(found->second));
-  } catch (const nlohmann::json::exception& error) {
-    throw_error("the control variable {} is malformed: {}", key, error.what());
-  }
-}
-
 IntervalHistory parse_interval_history(const Variables& variables) {
-  IntervalHistory intervals;
-  read_json_variable(variables, kIntervalHistoryVariable, [&](const nlohmann::json& json) { json.get_to(intervals); });
-  return intervals;
+  return kIntervalHistoryVariable.get_value(variables);
 }
 
 /// The newest commit before those that the --keep-last of `settings` keeps.
@@ -111,22 +100,26 @@ std::string format_retention_state(const RetentionState& state) {
   return json.dump();
 }
 
-RetentionState parse_retention_state(const Variables& variables) {
+RetentionState parse_retention_record(const std::string& text) {
+  const auto json = nlohmann::json::parse(text);
   RetentionState state;
-  read_json_variable(variables, kRetentionVariable, [&](const nlohmann::json& json) {
-    json.at("horizon").get_to(state.horizon.value);
-    json.at("archived").get_to(state.archived.value);
-    json.at("periods").get_to(state.periods);
-    state.former_periods = parse_series(json, "former_periods");
-    state.pinned = parse_series(json, "pinned");
-    state.end_steps = json.value("end_steps", std::set<std::uint64_t>{});
-    state.origin_step = {json.value("origin_step", std::uint64_t{0})};
-    // Release 0.1 advanced `archived` when it wrote a step. Those that the nodes still hold are read back first.
-    if (state.archived > state.horizon) state.end_steps.insert(std::exchange(state.archived, state.horizon).value);
-  });
+  json.at("horizon").get_to(state.horizon.value);
+  json.at("archived").get_to(state.archived.value);
+  json.at("periods").get_to(state.periods);
+  state.former_periods = parse_series(json, "former_periods");
+  state.pinned = parse_series(json, "pinned");
+  state.end_steps = json.value("end_steps", std::set<std::uint64_t>{});
+  state.origin_step = {json.value("origin_step", std::uint64_t{0})};
+  // Release 0.1 advanced `archived` when it wrote a step. Those that the nodes still hold are read back first.
+  if (state.archived > state.horizon) state.end_steps.insert(std::exchange(state.archived, state.horizon).value);
+  return state;
+}
+
+RetentionState parse_retention_state(const Variables& variables) {
+  RetentionState state = kRetentionVariable.get_value(variables);
   state.marked_steps = parse_marked_steps(variables);
-  for (const auto& [key, value] : variables) {
-    if (const auto rule = parse_prune_rule(key, kPruneVariablePrefix)) state.prune_rules.push_back(*rule);
+  for (const auto& [name, flag] : kPruneVariables.list_values(variables)) {
+    if (const auto rule = parse_prune_rule(name, "")) state.prune_rules.push_back(*rule);
   }
   return state;
 }
@@ -149,11 +142,11 @@ void preserve_kept_steps(const RunSettings& former, const RunSettings& settings,
   if (get_window_size(settings) < get_window_size(former)) {
     add_series(state.pinned, std::max(state.horizon, find_window_start(former, variables, committed_step)), 1);
   }
-  if (state != logged_state) variables[kRetentionVariable] = format_retention_state(state);
+  if (state != logged_state) kRetentionVariable.set_value(variables, state);
   if (former.commit_interval != settings.commit_interval) {
     IntervalHistory intervals = parse_interval_history(variables);
     intervals.emplace(committed_step.value, former.commit_interval);
-    variables[kIntervalHistoryVariable] = nlohmann::json(intervals).dump();
+    kIntervalHistoryVariable.set_value(variables, intervals);
   }
 }
 
@@ -164,7 +157,7 @@ void keep_end_steps(const EndMarks& marks, Step committed_step, Variables& varia
     if (step > state.archived && step <= committed_step && !state.is_dropped(step))
       has_changed |= state.end_steps.insert(step.value).second;
   }
-  if (has_changed) variables[kRetentionVariable] = format_retention_state(state);
+  if (has_changed) kRetentionVariable.set_value(variables, state);
 }
 
 Step find_retained_step(const ReplicatedState& state) {

@@ -15,8 +15,6 @@
 
 namespace nudge {
 
-inline constexpr const char* kRetentionVariable = "storage/retention";
-
 /// The multiples of `period` from `first_step` to `last_step`.
 struct StepSeries {
   Step first_step;
@@ -60,6 +58,10 @@ struct RetentionState {
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);
+[[nodiscard]] RetentionState parse_retention_record(const std::string& text);
+/// Without the prune rules, which parse_retention_state adds.
+inline constexpr Variable<RetentionState> kRetentionVariable{"storage/retention",
+                                                             {format_retention_state, parse_retention_record}};
 /// Throws Error if the variable is malformed.
 [[nodiscard]] RetentionState parse_retention_state(const Variables& variables);
 

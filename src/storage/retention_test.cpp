@@ -30,7 +30,7 @@ TEST(Retention, SelectsStepsByRule) {
 TEST(Retention, LaterSettingsNeitherDropNorRestoreEarlierSteps) {
   const Retention first({.keep_last = 1, .keep_every = 4}, {}, {10});
   EXPECT_FALSE(first.is_deletable({1}));
-  const Variables variables{{kRetentionVariable, format_retention_state(first.get_target_state())}};
+  const Variables variables{{kRetentionVariable.key, format_retention_state(first.get_target_state())}};
   EXPECT_TRUE(Retention({}, variables, {10}).is_deletable({1}));
   EXPECT_THAT(list_saved_steps({}, variables, {12}), ElementsAre(4, 8, 10, 11, 12));
   EXPECT_THAT(list_saved_steps({.keep_every = 5}, variables, {16}), ElementsAre(4, 8, 10, 15, 16));
@@ -38,7 +38,7 @@ TEST(Retention, LaterSettingsNeitherDropNorRestoreEarlierSteps) {
 
 /// The variables of a run that has logged its retention state at `step`, and is then resumed with `settings`.
 Variables change_settings(const RunSettings& former, const RunSettings& settings, Step step, Variables variables = {}) {
-  variables[kRetentionVariable] = format_retention_state(Retention(former, variables, step).get_target_state());
+  variables[kRetentionVariable.key] = format_retention_state(Retention(former, variables, step).get_target_state());
   preserve_kept_steps(former, settings, step, variables);
   return variables;
 }
@@ -85,9 +85,9 @@ TEST(Retention, KeepLastCountsCommitsAcrossCommitIntervals) {
 TEST(Retention, PruneRulesOverrideKeptSteps) {
   constexpr RunSettings kSettings{.keep_last = 1, .keep_every = 4};
   Variables variables = change_settings({}, kSettings, {6});
-  variables[kPruneVariablePrefix + format_prune_rule({{9}, 2})] = "true";
+  variables[kPruneVariables.prefix + format_prune_rule({{9}, 2})] = "true";
   EXPECT_THAT(list_saved_steps(kSettings, variables, {13}), ElementsAre(2, 4, 6, 8, 12, 13));
-  variables[kPruneVariablePrefix + format_prune_rule({{4}, 0})] = "true";
+  variables[kPruneVariables.prefix + format_prune_rule({{4}, 0})] = "true";
   EXPECT_THAT(list_saved_steps(kSettings, variables, {13}), ElementsAre(6, 8, 12, 13));
 }
 

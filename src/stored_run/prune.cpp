@@ -20,7 +20,7 @@ namespace {
 PruneRule choose_prune_rule(const PruneOptions& options, const StatusReply& run,
                             const std::vector<Step>& archived_steps) {
   const bool is_archive_alone = options.location.directories.empty() && options.location.addresses.empty();
-  const bool has_stored_rule = run.variables.contains(kSettingVariablePrefix + std::string(kKeepEverySetting));
+  const bool has_stored_rule = kSettingVariables[kKeepEverySetting].is_set(run.variables);
   if (is_archive_alone && !has_stored_rule && !(options.keep_last && options.keep_every)) {
     throw_error("the archive does not store the run's retention rule: give both --keep-last and --keep-every");
   }

@@ -53,7 +53,7 @@ bool check_stored_origin(const std::filesystem::path& data_directory, const std:
   if (!on_nodes && !in_archive) return !options.source.directories.empty();
   const std::optional<RunOrigin> origin = find_run_origin(on_nodes ? *on_nodes : *in_archive);
   // An archive whose manifests are all damaged has no such variable.
-  if (on_nodes && in_archive && in_archive->contains(kRetentionVariable)) {
+  if (on_nodes && in_archive && kRetentionVariable.is_set(*in_archive)) {
     const std::optional<RunOrigin> archived_origin = find_run_origin(*in_archive);
     if (!origin.value_or(RunOrigin{}).has_same_state(archived_origin.value_or(RunOrigin{}))) {
       throw_error("the run in {} started from {}, but that in the --archive directory from {}", data_directory.string(),
@@ -144,7 +144,7 @@ std::optional<RunOrigin> prepare_node_source(NodeConfig& config, const std::file
   if (!check_stored_origin(config.data_directory, archive_directory, config.run)) {
     if (!options.directories.empty() || !std::filesystem::exists(source_file)) return std::nullopt;
     const Variables variables = find_stored_variables(config.data_directory).value_or(Variables{});
-    if (!variables.contains(kOriginVariable)) std::filesystem::remove(source_file);
+    if (!kOriginVariable.is_set(variables)) std::filesystem::remove(source_file);
     options.directories = read_source_file(source_file);
     return std::nullopt;
   }

@@ -286,8 +286,10 @@ std::optional<ArchivedRun> NodeSource::open_origin(const Variables& variables) {
   source->check_has_commit();
   const Step step = source->get_origin().step;
   ArchivedRun run{identity_, step};
-  run.variables[kOriginVariable] = format_run_origin(source->get_origin(), source->get_identity(), identity_);
-  run.variables[kRetentionVariable] = format_retention_state({.horizon = step, .archived = step, .origin_step = step});
+  RunOrigin origin = source->get_origin();
+  origin.differences = format_identity_differences(source->get_identity(), identity_);
+  kOriginVariable.set_value(run.variables, origin);
+  kRetentionVariable.set_value(run.variables, {.horizon = step, .archived = step, .origin_step = step});
   run.read_commits = [source](Step first_step) {
     std::vector<CommitRecord> commits;
     source->read_commits(first_step, [&](const CommitRecord& commit) {

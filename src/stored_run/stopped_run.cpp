@@ -107,7 +107,7 @@ StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directorie
   // A rule that only the archive has may be from a pruned backup.
   const Variables node_variables = StoredCluster(directories_).get_run().variables;
   std::erase_if(status_.variables, [&](const auto& entry) {
-    return entry.first.starts_with(kPruneVariablePrefix) && !node_variables.contains(entry.first);
+    return kPruneVariables.contains_key(entry.first) && !node_variables.contains(entry.first);
   });
 }
 

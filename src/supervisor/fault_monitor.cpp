@@ -17,8 +17,8 @@ constexpr Duration kIncidentLogTimeout = std::chrono::seconds(15);
 constexpr Duration kRejoinDelay = std::chrono::seconds(4);
 constexpr Duration kLockAttemptInterval = std::chrono::milliseconds(1);
 constexpr int kMaxLockAttemptCount = 700;
-/// The time in nanoseconds of the longest overdue task that has finished.
-constexpr const char* kLongestTaskVariable = "tasks/longest_ns";
+/// The time of the longest overdue task that has finished.
+constexpr Variable<Duration> kLongestTaskVariable{"tasks/longest_ns"};
 
 }  // namespace
 
@@ -165,7 +165,7 @@ void FaultMonitor::check_overdue_job() {
     host_.get_process().log(LogLevel::kInfo,
                             fmt::format("{} finished within {} s", incident_.task, to_seconds(task_time)));
     if (task_time > get_longest_task_time()) {
-      node_.get_control().set_variable(kLongestTaskVariable, std::to_string(task_time.count()));
+      node_.get_control().submit_variable(kLongestTaskVariable.create_command(task_time));
     }
     phase_ = Phase::kWatching;
     return publish_incidents();
@@ -220,16 +220,14 @@ Incident FaultMonitor::create_incident() const {
 void FaultMonitor::publish_incidents() {
   std::vector<Incident> incidents = state_.incidents;
   if (phase_ == Phase::kOverdue) incidents.push_back(incident_);
-  node_.get_control().set_variable(kIncidentVariablePrefix + config_.name, encode_incidents(incidents));
+  node_.get_control().submit_variable(kIncidentVariables[config_.name].create_command(incidents));
 }
 
 void FaultMonitor::erase_earlier_invocations() {
   const IncidentLog log = read_incident_log();
-  const std::string_view prefix = kIncidentVariablePrefix;
-  for (const auto& [key, value] : node_.get_control().get_variables()) {
-    if (key.starts_with(prefix) && log.list_incidents_of(key.substr(prefix.size())).empty()) {
-      node_.get_control().set_variable(key, "");
-    }
+  ControlPlane& control = node_.get_control();
+  for (const auto& [name, incidents] : kIncidentVariables.list_values(control.get_variables())) {
+    if (log.list_incidents_of(name).empty()) control.submit_variable(kIncidentVariables[name].create_erase_command());
   }
 }
 
@@ -239,9 +237,7 @@ IncidentLog FaultMonitor::read_incident_log() const {
 }
 
 Duration FaultMonitor::get_longest_task_time() const {
-  const auto& variables = node_.get_control().get_variables();
-  const auto entry = variables.find(kLongestTaskVariable);
-  return entry != variables.end() ? Duration(std::stoll(entry->second)) : Duration{};
+  return kLongestTaskVariable.get_value(node_.get_control().get_variables());
 }
 
 Duration FaultMonitor::get_base_timeout() const {

@@ -26,7 +26,7 @@ struct IncidentsRequest {
 IncidentRelay::IncidentRelay(Node& node, std::string secret)
     : node_id_(node.get_messenger().get_self()), secret_(std::move(secret)) {
   node.get_messenger().subscribe<IncidentsRequest>([&node](NodeId sender, const IncidentsRequest& request) {
-    node.get_control().set_variable(kIncidentVariablePrefix + request.node_name, encode_incidents(request.incidents));
+    node.get_control().submit_variable(kIncidentVariables[request.node_name].create_command(request.incidents));
     node.get_messenger().send(sender, CommandReply{.request_id = request.request_id});
   });
 }

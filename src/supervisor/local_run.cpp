@@ -44,7 +44,7 @@ void claim_if_archive_is_stored(const LocalRunOptions& options) {
 bool has_archive_timed_out(const LocalRunOptions& options, std::optional<TimePoint> time_limit) {
   if (!time_limit || std::chrono::steady_clock::now() < *time_limit) return false;
   const StoredCluster stored({options.directory});
-  return stored.has_run() && stored.get_run().variables.contains(kArchiveFailureVariable);
+  return stored.has_run() && kArchiveFailureVariable.is_set(stored.get_run().variables);
 }
 
 /// After the nodes have exited.

@@ -65,7 +65,7 @@ void NodeSupervisor::start() {
 void NodeSupervisor::on_view(const ViewPointer& view) {
   is_activity_reporter_ = view->find_rank(host_.get_process().get_node_id()).value_or(0) < kActivityReporterCount;
   for (const std::string& consumer : config_.process.consumers) {
-    if (final_step_ || node_.get_control().get_variables().contains(kConsumerVariablePrefix + consumer)) continue;
+    if (final_step_ || kConsumerVariables[consumer].is_set(node_.get_control().get_variables())) continue;
     host_.get_process().log(
         LogLevel::kWarning,
         fmt::format("an added node does not register --consumer {0}: use `watch --consumer {0}`", consumer));

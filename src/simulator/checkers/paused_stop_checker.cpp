@@ -23,9 +23,9 @@ bool holds_step(const DiskSet& disks, const ExpectedRun& expected, Step step) {
 void check_archived_consumers(Disk& archive, const RunIdentity& identity,
                               const std::map<std::string, Step>& consumers) {
   Variables expected;
-  for (const auto& [name, step] : consumers) expected[kConsumerVariablePrefix + name] = std::to_string(step.value);
+  for (const auto& [name, step] : consumers) kConsumerVariables[name].set_value(expected, step);
   Variables archived = read_consumer_positions(archive, identity, {std::numeric_limits<std::uint64_t>::max()});
-  std::erase_if(archived, [](const auto& entry) { return !entry.first.starts_with(kConsumerVariablePrefix); });
+  std::erase_if(archived, [](const auto& entry) { return !kConsumerVariables.contains_key(entry.first); });
   if (archived != expected) throw_error("the archive has the consumers {}, and the log has {}", archived, expected);
 }
 

@@ -95,13 +95,13 @@ class PausedStop {
     const bool is_removal = consumers_.contains(name) && random_.draw_boolean(0.5);
     // Some consumers are ahead, so that retention deletes steps.
     const Step position = cluster_.get_acknowledged_step() + random_.draw_index(2 * get_final_step().value);
-    const std::string key = kConsumerVariablePrefix + name;
-    const std::string value = is_removal ? "" : std::to_string(position.value);
+    const auto consumer = kConsumerVariables[name];
+    const std::optional<Step> value = is_removal ? std::nullopt : std::optional(position);
     is_removal ? void(consumers_.erase(name)) : void(consumers_[name] = position);
     ControlPlane& control = SimulatedCluster::find_node(*machines_.front())->get_control();
-    if (is_removal) control.set_variable(kRemovedConsumerVariablePrefix + name, "1");
-    control.set_variable(key, value);
-    const auto is_logged = [&](ControlPlane& node) { return get_setting(node.get_variables(), key) == value; };
+    if (is_removal) control.submit_variable(kRemovedConsumerVariables[name].create_command(1));
+    control.submit_variable(is_removal ? consumer.create_erase_command() : consumer.create_command(position));
+    const auto is_logged = [&](ControlPlane& node) { return consumer.find_value(node.get_variables()) == value; };
     wait_until([&] { return test_all_nodes(is_logged); }, "a consumer is not logged");
   }
 
