@@ -5,8 +5,6 @@
 namespace nudge {
 namespace {
 
-constexpr Duration kHistoryPassInterval = std::chrono::seconds(20);
-constexpr Duration kHistoryPassDuration = std::chrono::hours(1);
 /// The pauses after a file of kHistorySegmentBytes: at most 128 MiB/s in the first pass, and 2 to 16 MiB/s later.
 constexpr Duration kFirstPassFileDelay = std::chrono::milliseconds(4);
 constexpr Duration kMinFileDelay = std::chrono::milliseconds(32);
@@ -14,15 +12,17 @@ constexpr Duration kMaxFileDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
-HistoryScrubber::HistoryScrubber(Clock& clock, CommitHistory& history, std::function<void()> on_damage)
+HistoryScrubber::HistoryScrubber(Clock& clock, CommitHistory& history, const LogTimeouts& timeouts,
+                                 std::function<void()> on_damage)
     : clock_(clock),
       history_(history),
+      timeouts_(timeouts),
       on_damage_(std::move(on_damage)),
       last_base_step_(history.get_closed_segments().get_last_step()),
       timer_(clock, [this] { check_next_segment(); }) {
   // The constructor of `history` has read the last file.
   if (last_base_step_ == Step{}) verification_time_ = clock.get_time();
-  timer_.start(verification_time_ ? kHistoryPassInterval : Duration::zero());
+  timer_.start(verification_time_ ? timeouts_.scrub_interval : Duration::zero());
 }
 
 std::uint64_t HistoryScrubber::count_unchecked_files() const {
@@ -48,10 +48,10 @@ void HistoryScrubber::advance_pass() {
   if (!base_step || *base_step > last_base_step_) {
     next_base_step_ = {};
     verification_time_ = pass_start_time_;
-    return timer_.start(kHistoryPassInterval);
+    return timer_.start(timeouts_.scrub_interval);
   }
   next_base_step_ = *base_step;
-  const Duration delay = kHistoryPassDuration / static_cast<Duration::rep>(segments.count_segments({}));
+  const Duration delay = timeouts_.scrub_duration / static_cast<Duration::rep>(segments.count_segments({}));
   timer_.start(verification_time_ ? std::clamp(delay, kMinFileDelay, kMaxFileDelay) : kFirstPassFileDelay);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "consensus/commit_history.h"
+#include "consensus/log_timeouts.h"
 #include "platform/clock.h"
 
 namespace nudge {
@@ -13,7 +14,7 @@ namespace nudge {
 class HistoryScrubber {
  public:
   /// `on_damage` runs after `history` has recorded a damaged file.
-  HistoryScrubber(Clock& clock, CommitHistory& history, std::function<void()> on_damage);
+  HistoryScrubber(Clock& clock, CommitHistory& history, const LogTimeouts& timeouts, std::function<void()> on_damage);
 
   /// Every file has been written or read at or after this time. Nothing during the first pass.
   [[nodiscard]] std::optional<TimePoint> get_verification_time() const { return verification_time_; }
@@ -26,6 +27,7 @@ class HistoryScrubber {
 
   Clock& clock_;
   CommitHistory& history_;
+  LogTimeouts timeouts_;
   std::function<void()> on_damage_;
   Step next_base_step_;
   Step last_base_step_;  ///< Of this pass. Later files were written after its start.

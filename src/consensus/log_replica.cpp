@@ -12,17 +12,17 @@ constexpr LogIndex kCompactionEntryCount = 2048;
 constexpr std::uint64_t kCompactionBytes = 8 << 20;
 /// libraft's deadline stays in the past while it has nothing to send to an unresponsive server.
 constexpr Duration kMinTimerDelay = 2ms;
-/// A disk counts as hung once it has been stalled for this long. One batch of a slow disk can exceed kDiskStallTimeout.
-constexpr Duration kHungDiskDelay = 8s;
 
 }  // namespace
 
 LogReplica::LogReplica(const Platform& platform, Messenger& messenger, Duration election_timeout,
-                       const CommitHistory& history, const StoredLog& stored, std::function<void()> on_change)
+                       const CommitHistory& history, const StoredLog& stored, std::function<void()> on_change,
+                       const LogTimeouts& timeouts)
     : platform_(platform),
       messenger_(messenger),
       sender_(platform.clock, messenger),
       election_timeout_(election_timeout),
+      timeouts_(timeouts),
       history_(history),
       former_log_(stored.state),
       on_change_(std::move(on_change)),
@@ -302,7 +302,7 @@ void LogReplica::report_disk_failure() {
   const TimePoint now = platform_.clock.get_time();
   first_stall_time_ = platform_.disk.is_stalled() ? std::optional(first_stall_time_.value_or(now)) : std::nullopt;
   const bool has_failed = now - first_error_time_.value_or(now) >= kDiskStallTimeout ||
-                          now - first_stall_time_.value_or(now) >= kHungDiskDelay;
+                          now - first_stall_time_.value_or(now) >= timeouts_.hung_disk;
   if (has_failed && get_server() != nullptr && core_->get_leader() != NodeId{})
     messenger_.send(core_->get_leader(), DiskFailureNotice{generation_});
 }

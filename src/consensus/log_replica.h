@@ -8,6 +8,7 @@
 
 #include "consensus/commit_history.h"
 #include "consensus/log_file.h"
+#include "consensus/log_timeouts.h"
 #include "consensus/raft_core.h"
 #include "consensus/stored_run.h"
 #include "transport/large_message_sender.h"
@@ -36,7 +37,7 @@ class LogReplica {
   /// `stored` is what the disk held at the start. `on_change` runs after each event of the Raft server, never
   /// inside a method of this class.
   LogReplica(const Platform& platform, Messenger& messenger, Duration election_timeout, const CommitHistory& history,
-             const StoredLog& stored, std::function<void()> on_change);
+             const StoredLog& stored, std::function<void()> on_change, const LogTimeouts& timeouts = {});
 
   /// Gives a new data directory its log file, so that a missing one counts as lost.
   void create_empty_log();
@@ -111,6 +112,7 @@ class LogReplica {
   Messenger& messenger_;
   LargeMessageSender<Protocol::kConsensus, 1> sender_;
   Duration election_timeout_;
+  LogTimeouts timeouts_;
   const CommitHistory& history_;
   std::optional<ReplicatedState> former_log_;  ///< The latest of the disk at the start and of earlier generations.
   std::function<void()> on_change_;

@@ -7,8 +7,6 @@
 namespace nudge {
 namespace {
 
-constexpr Duration kArchiveReadRetryDelay = std::chrono::seconds(10);
-
 std::optional<ArchivedRun> open_archive_or_origin(const ControlOptions& options, const ReplicatedState& state) {
   std::optional<ArchivedRun> archive = options.open_archive ? options.open_archive() : std::nullopt;
   const bool may_have_origin = state.committed_step == Step{} || kOriginVariable.is_set(state.variables);
@@ -107,7 +105,7 @@ void ArchiveImporter::copy_archived_commits(const ArchivedRun& archive) {
     platform_.process.log(LogLevel::kWarning,
                           fmt::format("can't read the archived commit after step {}: {}", step, error.what()));
   }
-  const Duration delay = history_.get_last_step() > step ? Duration::zero() : kArchiveReadRetryDelay;
+  const Duration delay = history_.get_last_step() > step ? Duration::zero() : options_.timeouts.archive_retry_interval;
   history_.flush_commits([this, archive, delay] {
     platform_.clock.start_timer(delay, [this, archive] { copy_archived_commits(archive); });
   });

@@ -30,8 +30,9 @@ class ReplicatedControlPlane final : public ControlPlane {
         stored_(read_stored_log(platform.disk)),
         directory_guard_(platform, options_.run_identity, stored_),
         history_(platform.disk),
-        replica_(platform, messenger, options_.timeouts.election, history_, stored_,
-                 [this] { handle_server_change(); }),
+        replica_(
+            platform, messenger, options_.timeouts.election, history_, stored_, [this] { handle_server_change(); },
+            options_.timeouts.log),
         tree_(platform, messenger, options_, state_, stored_,
               {.on_route_change = [this] { route_timer_.start_unless_pending(Duration::zero()); },
                .on_parent_position = [this](const LogPosition& position) { handle_parent_position(position); },

@@ -10,8 +10,6 @@ namespace {
 
 /// Of a generation's first election. Its winner has not received the join requests yet, although the nodes are there.
 constexpr Term kFirstElectedTerm = 2;
-/// The first commit after --from waits this long for an import that makes no progress, as from a damaged source.
-constexpr Duration kImportStallTimeout = std::chrono::seconds(30);
 
 std::string describe_shortage_remedy(const ReplicatedState& head, const std::string& coordinator_name) {
   std::vector<Server> absent_voters = head.configuration;
@@ -108,7 +106,7 @@ bool Coordinator::check_origin_import_pending(Step history_step) {
   const TimePoint now = platform_.clock.get_time();
   if (!imported_step_ || *imported_step_ < history_step) {
     imported_step_ = history_step;
-    import_deadline_ = now + kImportStallTimeout;
+    import_deadline_ = now + options_.timeouts.import_stall;
   }
   return now < import_deadline_;
 }

@@ -25,7 +25,7 @@ HistoryService::HistoryService(const Platform& platform, Messenger& messenger, c
       state_(state),
       on_change_(std::move(on_change)),
       importer_(platform, options, history),
-      scrubber_(platform.clock, history,
+      scrubber_(platform.clock, history, options.timeouts.log,
                 [this] {
                   follow_state();
                   on_change_();

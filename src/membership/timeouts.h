@@ -7,6 +7,7 @@
 #include <cstddef>
 
 #include "base/ids.h"
+#include "consensus/log_timeouts.h"
 
 namespace nudge {
 
@@ -29,8 +30,13 @@ struct Timeouts {
   Duration absent_voter = std::chrono::seconds(30);
   /// For which a failure counts against a node or a link.
   Duration penalty = std::chrono::seconds(30);
+  /// The first commit after --from waits this long for an import that makes no progress, as from a damaged source.
+  Duration import_stall = std::chrono::seconds(30);
+  /// After a failed read of the archived commits.
+  Duration archive_retry_interval = std::chrono::seconds(10);
   /// See get_scale_margin.
   Duration margin_per_node = std::chrono::milliseconds(4);
+  LogTimeouts log;
 
   /// Without a heartbeat for this long, a watcher reports a member.
   [[nodiscard]] Duration get_silence_timeout() const { return 5 * tick / 2; }

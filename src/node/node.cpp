@@ -102,7 +102,7 @@ class Node::Components final : public ControlObserver {
              },
              .on_recomputed_step = [this](CommitRecord step,
                                           bool is_stored) { verifier.add_step(std::move(step), is_stored); }},
-            options.max_checkpoint_interval, options.archive_timeouts)),
+            options.max_checkpoint_interval, options.archive_timeouts, options.recovery_timeouts)),
         trace(application),
         context{platform,
                 messenger,
@@ -125,7 +125,7 @@ class Node::Components final : public ControlObserver {
                  {.on_table = std::bind_front(&Balancer::on_first_table, &balancer),
                   .on_complete = [this](const auto& substitutes) { finish_recovery(substitutes); }}),
         verifier(context, options.recovery_timeouts),
-        deadlock_detector(context, engine, dispatcher) {
+        deadlock_detector(context, engine, dispatcher, options.recovery_timeouts.deadlock_poll_interval) {
     if (!options.has_task_priorities) engine.get_core().disable_priorities();
   }
 

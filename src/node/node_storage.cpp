@@ -38,7 +38,7 @@ class NodeStorage final : public Storage {
  public:
   NodeStorage(const Platform& platform, Messenger& messenger, ControlPlane& control, NodeCounters& counters,
               StorageCallbacks callbacks, std::uint64_t max_checkpoint_interval,
-              const ArchiveTimeouts& archive_timeouts)
+              const ArchiveTimeouts& archive_timeouts, const RecoveryTimeouts& recovery_timeouts)
       : context_{platform,
                  messenger,
                  control,
@@ -48,6 +48,7 @@ class NodeStorage final : public Storage {
                  callbacks.get_block_layout},
         callbacks_(std::move(callbacks)),
         max_checkpoint_interval_(max_checkpoint_interval),
+        recovery_timeouts_(recovery_timeouts),
         archiver_(context_, store_, archive_timeouts, [this] { log_retention(); }) {}
 
   void on_view(const ViewPointer& view) override {
@@ -259,13 +260,14 @@ class NodeStorage final : public Storage {
   StorageContext context_;
   StorageCallbacks callbacks_;
   std::uint64_t max_checkpoint_interval_;
+  RecoveryTimeouts recovery_timeouts_;
   ReplicaStore store_{context_,
                       {.on_suspect_segment = [this](const SegmentId& id) { scrubber_.prioritize_segment(id); },
                        .on_suspect_disk = [this] { scrubber_.prioritize_all_segments(); },
                        .on_copy_count_change = [this](bool has_lost_copy) { auditor_.request_audit(!has_lost_copy); },
                        .on_restored_step = [this](Step step) { source_.on_restored_step(step); }}};
   RecordServer server_{context_, store_};
-  RecordSource source_{context_, store_, server_};
+  RecordSource source_{context_, store_, server_, recovery_timeouts_};
   RecordWriter writer_{context_, [this] { progress_timer_.start_unless_pending({}); }, callbacks_.on_modified_record};
   std::optional<Recomputation> recomputation_;  ///< With which this incarnation began.
   RecordQuarantine quarantine_{context_, std::bind_front(&NodeStorage::write_released_records, this)};
@@ -299,10 +301,10 @@ class NodeStorage final : public Storage {
 
 std::unique_ptr<Storage> create_storage(const Platform& platform, Messenger& messenger, ControlPlane& control,
                                         NodeCounters& counters, StorageCallbacks callbacks,
-                                        std::uint64_t max_checkpoint_interval,
-                                        const ArchiveTimeouts& archive_timeouts) {
+                                        std::uint64_t max_checkpoint_interval, const ArchiveTimeouts& archive_timeouts,
+                                        const RecoveryTimeouts& recovery_timeouts) {
   return std::make_unique<NodeStorage>(platform, messenger, control, counters, std::move(callbacks),
-                                       max_checkpoint_interval, archive_timeouts);
+                                       max_checkpoint_interval, archive_timeouts, recovery_timeouts);
 }
 
 }  // namespace nudge

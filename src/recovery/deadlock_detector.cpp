@@ -6,8 +6,6 @@
 namespace nudge {
 namespace {
 
-/// Longer than any timer by which a node delays a message of the computation.
-constexpr Duration kPollInterval = std::chrono::seconds(2);
 constexpr int kRequiredUnchangedPolls = 2;
 constexpr std::uint32_t kReductionWaitRank = ~0U - 1;
 
@@ -30,10 +28,12 @@ void DeadlockDetector::Activity::merge_result(const Activity& other) {
   description = other.description;
 }
 
-DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher)
+DeadlockDetector::DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher,
+                                   Duration poll_interval)
     : context_(context),
       engine_(engine),
       dispatcher_(dispatcher),
+      poll_interval_(poll_interval),
       poll_request_(context.messenger, tree_,
                     [this](std::monostate, const auto& callback) { callback(measure_activity()); }),
       finished_step_check_(context.messenger, tree_, engine.get_window()),
@@ -48,7 +48,7 @@ void DeadlockDetector::on_view(const View& view) {
 
 void DeadlockDetector::on_commit() {
   unchanged_poll_count_ = 0;
-  if (!tree_.parent && !is_polling_ && tree_.subtree_end > 0) poll_timer_.start(kPollInterval);
+  if (!tree_.parent && !is_polling_ && tree_.subtree_end > 0) poll_timer_.start(poll_interval_);
 }
 
 void DeadlockDetector::start_poll() {
@@ -68,7 +68,7 @@ void DeadlockDetector::evaluate_activity(const Activity& activity) {
       is_settled && !is_at_failure && !activity.is_busy && !activity.is_oldest_gated && !activity.description.empty();
   unchanged_poll_count_ = is_stuck && activity == previous_activity_ ? unchanged_poll_count_ + 1 : 0;
   previous_activity_ = activity;
-  if (unchanged_poll_count_ < kRequiredUnchangedPolls) return poll_timer_.start(kPollInterval);
+  if (unchanged_poll_count_ < kRequiredUnchangedPolls) return poll_timer_.start(poll_interval_);
   fail_run(activity.oldest_step,
            fmt::format("step {} is deadlocked: an input is never sent, or the waits form a cycle.\n{}",
                        activity.oldest_step, activity.description));

@@ -16,7 +16,7 @@ namespace nudge {
 /// The polls also find the earliest StepFailure, which ends the run once no node has work of an earlier step.
 class DeadlockDetector {
  public:
-  DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher);
+  DeadlockDetector(const EngineContext& context, Engine& engine, const Dispatcher& dispatcher, Duration poll_interval);
 
   void on_view(const View& view);
   void on_commit();
@@ -48,6 +48,7 @@ class DeadlockDetector {
   const EngineContext& context_;
   Engine& engine_;
   const Dispatcher& dispatcher_;
+  Duration poll_interval_;
   TreePosition tree_;
   TreeRequest<std::monostate, Activity, MessageTraits{Protocol::kDeadlock, 1}> poll_request_;
   FinishedStepCheck finished_step_check_;

@@ -7,15 +7,6 @@
 #include "storage/join.h"
 
 namespace nudge {
-namespace {
-
-/// Recovery continues without the records of a disk that takes longer to list them.
-constexpr Duration kListingTimeout = std::chrono::seconds(15);
-/// A record that has not been read after this long is also requested from the other members.
-constexpr Duration kHedgeDelay = std::chrono::seconds(5);
-constexpr Duration kRelistingInterval = std::chrono::seconds(5);
-
-}  // namespace
 
 void RecordSource::list_records(Step step, const RecordFilter& filter,
                                 std::function<void(std::vector<RecordSummary>)> callback) {
@@ -46,7 +37,7 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
   open_local_catalog(step, [=, this](const CatalogPointer& catalog) {
     const std::vector<ListedRecord> records = catalog->list_records(is_listed);
     if (last_listing_ && last_listing_->step == step) last_listing_->record_count = records.size();
-    if (catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
+    if (catalog->has_read_error()) relisting_timer_.start(timeouts_.relisting_interval);
     const auto summaries = std::views::transform(records, &ListedRecord::summary);
     on_local_listing({summaries.begin(), summaries.end()});
   });
@@ -58,7 +49,7 @@ bool RecordSource::may_be_archived(Step step) const {
 }
 
 void RecordSource::on_restored_step(Step step) {
-  if (last_listing_ && last_listing_->step == step) relisting_timer_.start(kRelistingInterval);
+  if (last_listing_ && last_listing_->step == step) relisting_timer_.start(timeouts_.relisting_interval);
 }
 
 void RecordSource::repeat_listing() {
@@ -70,7 +61,7 @@ void RecordSource::repeat_listing() {
       context_.log(LogLevel::kWarning, "restarting: records of step {} became readable after recovery", listing.step);
       return context_.platform.process.restart();
     }
-    if (has_more_records || catalog->has_read_error()) relisting_timer_.start(kRelistingInterval);
+    if (has_more_records || catalog->has_read_error()) relisting_timer_.start(timeouts_.relisting_interval);
   };
   store_.open_catalog(last_listing_->step, context_.bind_to_epoch(compare_listings));
 }
@@ -78,10 +69,10 @@ void RecordSource::repeat_listing() {
 RecordSource::ListingCallback RecordSource::add_listing_timeout(Step step, const char* source_name,
                                                                 const ListingCallback& callback) {
   const auto is_expired = std::make_shared<bool>(false);
-  const TimerId timer = context_.platform.clock.start_timer(kListingTimeout, [=, this] {
+  const TimerId timer = context_.platform.clock.start_timer(timeouts_.listing, [=, this] {
     *is_expired = true;
     context_.log(LogLevel::kWarning, "{} has not listed step {} within {} s: recovering from other copies", source_name,
-                 step, to_seconds(kListingTimeout));
+                 step, to_seconds(timeouts_.listing));
     callback({});
   });
   const auto restart_if_needed = context_.bind_to_epoch([this, step, source_name] {
@@ -102,7 +93,7 @@ void RecordSource::read_record(Step step, PatchId patch, const StepCatalog::Reco
   const auto finish_read = [pending_callback](std::optional<PatchRecord> record) {
     if (*pending_callback) std::exchange(*pending_callback, nullptr)(std::move(record));
   };
-  context_.platform.clock.start_timer(kHedgeDelay, [=, this] {
+  context_.platform.clock.start_timer(timeouts_.read_hedge_delay, [=, this] {
     if (!*pending_callback) return;
     server_.search_record(step, patch, [finish_read](std::optional<PatchRecord> record) {
       if (record) finish_read(std::move(record));
@@ -186,9 +177,9 @@ void RecordSource::read_archive(Step step, const std::string& name, std::uint64_
                                 Disk::ReadCallback callback) {
   archive_read_step_ = step;
   ++archive_read_count_;
-  archive_timer_.start_unless_pending(kListingTimeout);
+  archive_timer_.start_unless_pending(timeouts_.listing);
   const auto finish_read = [this, callback = std::move(callback)](std::error_code error, Buffer bytes) {
-    --archive_read_count_ > 0 ? archive_timer_.start(kListingTimeout) : archive_timer_.cancel();
+    --archive_read_count_ > 0 ? archive_timer_.start(timeouts_.listing) : archive_timer_.cancel();
     report_archive_wait(false);
     callback(error, std::move(bytes));
   };
@@ -204,7 +195,7 @@ void RecordSource::report_archive_wait(bool is_waiting) {
   const NodeId self = context_.messenger.get_self();
   const std::string reason = fmt::format(
       "the --archive directory has not answered a read of step {} on {} for {} s. The run continues when it does.",
-      archive_read_step_, context_.find_member(self)->name, to_seconds(kListingTimeout));
+      archive_read_step_, context_.find_member(self)->name, to_seconds(timeouts_.listing));
   context_.control.report_pause(context_.view->get_epoch(), fmt::format("archive/{:x}", self),
                                 is_waiting ? reason : "");
 }

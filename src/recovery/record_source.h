@@ -5,6 +5,7 @@
 
 #include "archive/archive_format.h"
 #include "archive/peer_archive_reader.h"
+#include "recovery/recovery_timeouts.h"
 #include "storage/record_server.h"
 
 namespace nudge {
@@ -12,10 +13,11 @@ namespace nudge {
 /// See the methods of Storage with the same names. Callbacks never run inside a call.
 class RecordSource {
  public:
-  RecordSource(StorageContext& context, ReplicaStore& store, RecordServer& server)
+  RecordSource(StorageContext& context, ReplicaStore& store, RecordServer& server, const RecoveryTimeouts& timeouts)
       : context_(context),
         store_(store),
         server_(server),
+        timeouts_(timeouts),
         peer_reader_(context),
         archive_timer_(context.platform.clock, [this] { report_archive_wait(true); }),
         relisting_timer_(context.platform.clock, [this] { repeat_listing(); }) {}
@@ -69,6 +71,7 @@ class RecordSource {
   StorageContext& context_;
   ReplicaStore& store_;
   RecordServer& server_;
+  RecoveryTimeouts timeouts_;
   PeerArchiveReader peer_reader_;
   ArchiveListing archive_listing_;
   Step archive_read_step_;              ///< Of the last read.

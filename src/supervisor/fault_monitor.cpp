@@ -7,14 +7,8 @@
 namespace nudge {
 namespace {
 
-constexpr Duration kMonitorTickInterval = std::chrono::milliseconds(500);
 /// A task is overdue after this fraction of its timeout, so that all nodes know of each other's before any acts.
 constexpr int kOverdueTimeDivisor = 3;
-/// After its incident is in the log, a node stays to learn of concurrent ones, and of the end of the run.
-constexpr Duration kLeaveDelay = std::chrono::milliseconds(1500);
-constexpr Duration kIncidentLogTimeout = std::chrono::seconds(15);
-/// Long enough for the eviction of the old incarnation, so that other nodes get its tasks.
-constexpr Duration kRejoinDelay = std::chrono::seconds(4);
 constexpr Duration kLockAttemptInterval = std::chrono::milliseconds(1);
 constexpr int kMaxLockAttemptCount = 700;
 /// The time of the longest overdue task that has finished.
@@ -57,7 +51,7 @@ void FaultMonitor::on_view(const ViewPointer& view) {
                           .step = view->get_base_step() + 1};
   }
   if (!tick_timer_.is_pending()) {
-    tick_timer_.start(kMonitorTickInterval);
+    tick_timer_.start(state_.timeouts.monitor_tick);
     // The previous image may have been unable to.
     if (!state_.incidents.empty()) publish_incidents();
   }
@@ -120,7 +114,7 @@ void FaultMonitor::handle_crash(const CallFault& fault, const std::string& task)
 }
 
 void FaultMonitor::handle_tick() {
-  tick_timer_.start(kMonitorTickInterval);
+  tick_timer_.start(state_.timeouts.monitor_tick);
   CrashReporter::report_liveness();
   // The NodeSupervisor ends the process, after the archive is complete.
   if (state_.end_status) return;
@@ -133,7 +127,8 @@ void FaultMonitor::update_stalled_times() {
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerWatch& worker = workers_[index];
     const std::optional<std::uint64_t> count = host_.get_executor().get_progress_count(index);
-    worker.stalled_time = count == worker.progress_count ? worker.stalled_time + kMonitorTickInterval : Duration{};
+    worker.stalled_time =
+        count == worker.progress_count ? worker.stalled_time + state_.timeouts.monitor_tick : Duration{};
     worker.progress_count = count.value_or(worker.progress_count);
   }
 }
@@ -161,7 +156,7 @@ void FaultMonitor::check_for_overdue_job() {
 void FaultMonitor::check_overdue_job() {
   const Duration stalled_time = workers_[overdue_worker_index_].stalled_time;
   if (stalled_time < incident_.elapsed_time) {
-    const Duration task_time = incident_.elapsed_time + 2 * kMonitorTickInterval;
+    const Duration task_time = incident_.elapsed_time + 2 * state_.timeouts.monitor_tick;
     host_.get_process().log(LogLevel::kInfo,
                             fmt::format("{} finished within {} s", incident_.task, to_seconds(task_time)));
     if (task_time > get_longest_task_time()) {
@@ -184,7 +179,7 @@ void FaultMonitor::check_overdue_job() {
 
 void FaultMonitor::begin_leaving() {
   phase_ = Phase::kLeaving;
-  remaining_time_ = kIncidentLogTimeout;
+  remaining_time_ = state_.timeouts.incident_log;
   state_.incidents.push_back(incident_);
   publish_incidents();
   host_.get_process().log(LogLevel::kWarning, incident_.format_message());
@@ -195,8 +190,8 @@ void FaultMonitor::leave_if_due() {
   const bool is_logged = std::ranges::any_of(log.list_incidents_of(config_.name), [this](const Incident& logged) {
     return logged.node_id == incident_.node_id && logged.kind == incident_.kind;
   });
-  if (is_logged) remaining_time_ = std::min(remaining_time_, kLeaveDelay);
-  remaining_time_ -= kMonitorTickInterval;
+  if (is_logged) remaining_time_ = std::min(remaining_time_, state_.timeouts.leave_delay);
+  remaining_time_ -= state_.timeouts.monitor_tick;
   if (remaining_time_ > Duration::zero()) return;
 
   Process& process = host_.get_process();
@@ -208,7 +203,7 @@ void FaultMonitor::leave_if_due() {
   if (log.should_node_exit(incident_, get_longest_task_time())) {
     return process.exit(ExitCode::kFailed, incident_.format_message() + ". This node exits");
   }
-  if (!incident_.is_crash() && log.has_enough_healthy_members()) state_.rejoin_delay = kRejoinDelay;
+  if (!incident_.is_crash() && log.has_enough_healthy_members()) state_.rejoin_delay = state_.timeouts.rejoin_delay;
   process.restart();
 }
 

@@ -51,13 +51,7 @@ bool has_address_space_limit() {
 
 using namespace std::chrono_literals;
 
-/// A node of the --join list starts with its own options if no other has answered by then.
-constexpr Duration kQueryTimeout = 1s;
 constexpr std::size_t kMaxQueryCount = 8;
-/// For the disk's queued operations. None of them is acknowledged, so an exit without them loses nothing.
-constexpr Duration kExitShutdownTimeout = 5s;
-/// The next incarnation must not use the directory while they may still run, so after this the node exits instead.
-constexpr Duration kRestartShutdownTimeout = 60s;
 
 /// What the incarnations of a process start from.
 struct NodeStart {
@@ -68,10 +62,10 @@ struct NodeStart {
 
 /// Takes the options of the invocation from a node that has them. Returns false if none answers. A founding node keeps
 /// its own settings until the invocation has begun, so that a disagreement is refused.
-bool inherit_options(ClientConnection& connection, const std::vector<Address>& addresses, bool is_founding,
-                     RunOptions& options) {
+bool inherit_options(ClientConnection& connection, const ProcessState& state, const std::vector<Address>& addresses,
+                     bool is_founding, RunOptions& options) {
   const auto is_usable = [](const StatusReply& reply) { return !has_ended(reply.status.state); };
-  for (const auto& reply : connection.call_all(addresses, StatusRequest{}, kQueryTimeout, is_usable)) {
+  for (const auto& reply : connection.call_all(addresses, StatusRequest{}, state.timeouts.query, is_usable)) {
     if (!reply || !is_usable(*reply)) continue;
     RunOptions shared;
     decode_shared_options(reply->shared_options, shared);
@@ -111,7 +105,7 @@ bool complete_options(NodeConfig& config, const std::string& secret, ProcessStat
   };
   const bool is_founding = is_listed || options.node_count > 0;
   ClientConnection connection(secret);
-  for (int attempt = 1; !inherit_options(connection, choose_peers(), is_founding, options); ++attempt) {
+  for (int attempt = 1; !inherit_options(connection, state, choose_peers(), is_founding, options); ++attempt) {
     if (is_listed) break;
     connection.throw_if_refused(JoinList::get_conclusive_refusal_count(peers.size()));
     if (const std::optional<int> signal_number = state.signal_latch.poll_signal())
@@ -139,7 +133,7 @@ void wait_for_next_commit(const NodeConfig& config, const std::string& secret, P
   for (RejoinGate gate; !state.signal_latch.poll_signal(); std::this_thread::sleep_for(300ms)) {
     std::vector<RunStatus> statuses;
     for (const auto& reply :
-         connection.call_all(peers, StatusRequest{}, kQueryTimeout, [](const auto&) { return false; })) {
+         connection.call_all(peers, StatusRequest{}, state.timeouts.query, [](const auto&) { return false; })) {
       if (reply) statuses.push_back(reply->status);
     }
     if (gate.may_rejoin(statuses)) return;
@@ -150,8 +144,8 @@ std::string format_exit_message(const NodeConfig& config, const HostOutcome& out
   return fmt::format("{}: {}\n", outcome.exit_code == ExitCode::kFailed ? "error" : config.name, outcome.reason);
 }
 
-std::jthread start_shutdown_deadline(const NodeConfig& config, const HostOutcome& outcome) {
-  const Duration timeout = outcome.is_restart ? kRestartShutdownTimeout : kExitShutdownTimeout;
+std::jthread start_shutdown_deadline(const NodeConfig& config, const ProcessState& state, const HostOutcome& outcome) {
+  const Duration timeout = outcome.is_restart ? state.timeouts.restart_shutdown : state.timeouts.exit_shutdown;
   const std::string cause = fmt::format("the writes to {} have not finished within {} s",
                                         config.data_directory.string(), to_seconds(timeout));
   if (outcome.is_restart) return start_exit_deadline(timeout, ExitCode::kFailed, "error: " + cause + "\n");
@@ -234,7 +228,7 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   report_to_watchdog(false);
   // After an eviction, the next incarnation continues the drain.
   config.is_draining |= service.is_draining();
-  shutdown_deadline = start_shutdown_deadline(config, outcome);
+  shutdown_deadline = start_shutdown_deadline(config, state, outcome);
   fault_monitor.finish_reports();
   if (outcome.has_abandoned_threads) leave_process_image(config, state, outcome);
   return outcome;
@@ -252,14 +246,14 @@ void resolve_addresses(NodeConfig& config, const std::string& secret) {
 
 /// A node on a copy of a live node's directory would count as its next incarnation, and have it evicted. The copy's
 /// endpoint file has the original's address until this process locks it.
-void check_original_is_not_running(const NodeConfig& config, const std::string& secret) {
+void check_original_is_not_running(const NodeConfig& config, const ProcessState& state, const std::string& secret) {
   std::vector<Address> addresses = read_endpoints(config.data_directory).addresses;
   std::erase(addresses, config.advertised_address.empty() ? config.listen_address : config.advertised_address);
   if (addresses.empty() || is_directory_in_use(config.data_directory)) return;
   const std::optional<DiskLabel> label = read_disk_label(*open_directory_read_only(config.data_directory));
   if (!label) return;
   const std::optional<StatusReply> reply =
-      ClientConnection(secret).call(addresses.front(), StatusRequest{}, kQueryTimeout);
+      ClientConnection(secret).call(addresses.front(), StatusRequest{}, state.timeouts.query);
   if (!reply || reply->disk_id != label->id) return;
   throw_error(
       "{} is a copy of the data directory of the node that runs at {}. Stop that node to move it, or delete {} in the "
@@ -285,10 +279,9 @@ void choose_batch_scale(NodeConfig& config, const Workload& workload, const Appl
   }
 }
 
-constexpr Duration kEndedFileTimeout = std::chrono::seconds(10);
-
-void write_ended_file(const NodeConfig& config, const std::function<std::string()>& get_text) {
-  call_with_timeout(config.data_directory, kEndedFileTimeout,
+void write_ended_file(const NodeConfig& config, const ProcessState& state,
+                      const std::function<std::string()>& get_text) {
+  call_with_timeout(config.data_directory, state.timeouts.output_file,
                     [path = config.data_directory / kEndedFileName, get_text] { write_text_file(path, get_text()); });
 }
 
@@ -298,10 +291,10 @@ void report_job_end(const NodeConfig& config, ProcessState& state) {
   try {
     if (state.end_status && state.is_archive_settled) {
       const Step step = state.end_status->committed_step;
-      return write_ended_file(config, [step] { return fmt::format("{} settled\n", step); });
+      return write_ended_file(config, state, [step] { return fmt::format("{} settled\n", step); });
     }
     if ((!state.end_status && !state.stop_reason) || !state.stop_heartbeat.wait_for_other_nodes()) return;
-    write_ended_file(config, [directory = config.run.archive_directory] {
+    write_ended_file(config, state, [directory = config.run.archive_directory] {
       const std::vector<Step> steps = list_archived_steps(*open_directory_read_only(directory));
       return fmt::format("{}\n", steps.empty() ? Step{} : steps.back());
     });
@@ -382,7 +375,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   }
   apply_default_memory_budget(config.run, config.data_directory, 1);
   warn_if_cores_are_shared(config);
-  if (!state.is_reexecuted) check_original_is_not_running(config, secret);
+  if (!state.is_reexecuted) check_original_is_not_running(config, state, secret);
   check_source_is_separate(config.run, config.data_directory);
   // The lock comes first: it waits for a killed predecessor, which also holds the port.
   EndpointFile endpoint_file(config.data_directory);

@@ -18,9 +18,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// For the report and the timeline, which are written on the event loop.
-constexpr Duration kOutputFileTimeout = 10s;
-constexpr Duration kActivityReportInterval = 1s;
 /// Of a running cluster, which bounds the load on the shared file system.
 constexpr std::size_t kActivityReporterCount = 7;
 
@@ -100,14 +97,14 @@ void NodeSupervisor::report_activity() {
   if (state_.stop_reason || state_.end_status) return;
   const bool is_paused = node_.get_control().get_status().state == RunState::kPaused;
   if (is_paused || is_activity_reporter_) state_.stop_heartbeat.report_activity(is_paused);
-  activity_timer_.start(kActivityReportInterval);
+  activity_timer_.start(state_.timeouts.activity_interval);
 }
 
 void NodeSupervisor::check_progress() {
-  progress_timer_.start(kActivityReportInterval);
+  progress_timer_.start(state_.timeouts.activity_interval);
   report_to_watchdog(true);
   if (config_.process.max_pause_s == 0 || state_.stop_reason || state_.end_status) return;
-  if (state_.pause_meter.add_interval(node_.get_control().get_status().state, kActivityReportInterval) <=
+  if (state_.pause_meter.add_interval(node_.get_control().get_status().state, state_.timeouts.activity_interval) <=
       from_seconds(config_.process.max_pause_s))
     return;
   state_.stop_heartbeat.report_expired_pause();
@@ -185,7 +182,7 @@ void NodeSupervisor::write_report() {
   totals.startup_time += setup_time_;
   try {
     const std::filesystem::path& path = config_.run.workload.report_path;
-    call_with_timeout(path, kOutputFileTimeout, [path, totals] { write_report_file(path, totals); });
+    call_with_timeout(path, state_.timeouts.output_file, [path, totals] { write_report_file(path, totals); });
   } catch (const std::exception& error) {
     // `run` needs the report of only one node.
     if (config_.is_in_local_cluster)
@@ -202,13 +199,13 @@ void NodeSupervisor::write_timeline() const {
     const std::filesystem::path path = config_.data_directory / kTimelineFileName;
     if (!has_steps && has_invocation_committed()) {
       // This node has joined after the end, so its file is of an earlier invocation.
-      return call_with_timeout(path, kOutputFileTimeout, [path] { std::filesystem::remove(path); });
+      return call_with_timeout(path, state_.timeouts.output_file, [path] { std::filesystem::remove(path); });
     }
     // An invocation that starts at the final step keeps the timeline of the one that has computed it.
     if (!has_steps && end_status_.value_or(node_.get_control().get_status()).committed_step >= *final_step_) return;
     const SavedTimeline saved{telemetry_.get_timeline(), telemetry_.get_totals(),
                               find_resumed_generation(node_.get_control().get_variables())};
-    call_with_timeout(path, kOutputFileTimeout, [path, content = encode_timeline_file(saved)] {
+    call_with_timeout(path, state_.timeouts.output_file, [path, content = encode_timeline_file(saved)] {
       OutputFile file(path);
       file.write(content);
       file.commit();

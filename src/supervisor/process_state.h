@@ -8,6 +8,7 @@
 #include "membership/control_plane.h"
 #include "node/incident_log.h"
 #include "platform/process_image.h"
+#include "supervisor/process_timeouts.h"
 #include "supervisor/restart_policy.h"
 #include "supervisor/stop_heartbeat.h"
 #include "supervisor/stop_signal.h"
@@ -32,6 +33,7 @@ struct ProcessState : ImageState {
   /// Throws Error.
   [[noreturn]] void reexecute_program() const;
 
+  ProcessTimeouts timeouts;
   bool is_reexecuted = false;  ///< Until the first view of this process image.
   StopSignalLatch signal_latch;
   StopHeartbeat stop_heartbeat;            ///< Runs once stop_reason or end_status is set.
