@@ -31,3 +31,9 @@ runtime's threads also run while workers wait.
 
 A marker on the first reading after a gap would vanish when old readings are thinned. So absence is one more cumulative
 counter, and the recorder outlives the incarnations of its process.
+
+## A freeze without an eviction
+
+The legend of the whole run came from the totals, and the chart from the timelines. The chart took absence only from the views, so it ignored a freeze that evicted nobody. Simulated, with all 5 nodes frozen for 10
+of 27 s, it showed 3% of lost time under a legend of 39%. With 3 of them frozen, it showed 19% of recovery and no absence under a legend of 5% and 34%. The chart now counts the gaps in the members' timelines as absence,
+and the legend shows the chart's own sums. The table of causes still comes from the totals, in which a node that was frozen assumes that all were. So it can divide the same lost time differently.

@@ -51,3 +51,15 @@ steps of 0.5 s. d32fc89 has no recomputation, so the two long rows would pause f
 
 `fault_campaign --lost-records` passed 600 seeds at its first run. In a sample of 20 seeds, 10 recomputed, and 2 of those also returned to the copies. In
 the others, no replica set could be lost without a majority of the voters, or the run had finished first.
+
+## A step on demand, on several machines
+
+`export --recompute` needs the whole state in one process. `node --from DIR --recompute N` is for larger steps.
+
+The plan was to found a run on the source's whole history with a `Recomputation` in its first entry. That run would be finished from its first epoch, since its committed step is its final one.
+So the outcome, retention and the archive would each need an exception, and N could only be a step that the source had committed. A run with `--from` already reads its shares in parallel,
+recovers from failures, archives and resumes. It lacked only the comparison, which is now one callback before the root proposes a commit. The choice of the source step and the comparison are
+those of `export --recompute` and of recovery.
+
+The quarantine is not needed there, because no original record is on those disks. Reductions are not compared: a proposal may omit those that were logged ahead, and the exported state is what the digest covers.
+The commit interval is the greatest common divisor of N and the source's commit steps, so the run stores no more steps than it must.

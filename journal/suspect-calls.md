@@ -9,7 +9,7 @@ after any two failures. On 63 and on 499 machines those steps took 3 to 4 times 
 | Announce without waiting | A process that is killed with unread input resets its connections, which can discard the announcement. |
 | Announce all work of the lost nodes | Their heirs are the critical path, for 8 steps. The bound cannot be tighter: nobody knows how far a lost node had come. |
 | Announce everything, but only until the next commit | Calculated from the segment counts below: one such step in six is still 3.3 times the traffic. |
-| Mark the tasks that were lost with a thief | Exact, but the mark must travel with the execution, and workers read it while the owner sets it. Left for [A3](recovery-plan.md). |
+| Mark the tasks that were lost with a thief | Exact, but the mark must travel with the execution, and workers read it while the owner sets it. Built later, [as a mark on the owner](#in-the-simulator). |
 | **Chosen:** the intersection | Below. Only this one was built. |
 
 A fatal call ends its owner and then the heir, so its patch has lost two owners. Each node sees that in the tile tables that it had at the two losses, without a
@@ -31,10 +31,52 @@ Real processes over TCP on one busy host, old and new alternately. Separate mach
 
 Without two recent losses no listener is set, so the healthy path is unchanged. The spread of the third row is the host's load.
 
-**Limits.** The simulator still does not run the announcements; only the selection is a pure class with unit tests. With a long commit interval, each compute task
-of the replay after a second failure still waits for a round trip. If a node lags behind the fatal step at the second loss, one more node can end before the task is named.
+## In the simulator
+
+The detector blocks a worker inside a job, at any of four kinds of call, also in the middle of a visit.
+
+| option | verdict |
+|---|---|
+| A gate in the scheduler, as planned | It needs a way to end and requeue every kind of job before each call: visits, batches, copies and initialization. That is code on the hot path for a case that occurs twice a day. |
+| Fibers for simulated workers | Fast, but the calls run inside scopes that live in thread-local variables, and sanitizers need annotations. |
+| **Chosen:** `Executor::block_worker` | The detector is a state machine on the event loop. A real worker waits on a future. A simulated one runs its job on a pooled thread, in lockstep with the simulator, and only while the detector listens. |
+
+Every fault seed with two losses now runs the announcements. The first runs, with 16 nodes and one task that kills its process, found four faults:
+
+| finding | dead nodes | change | dead nodes then |
+|---|---|---|---|
+| The first two heirs were the two holders of the patch's records. The run lost the last copy, computed the step again, and restarted all nodes, which forgot the losses. | 5 to 7 | The only remaining holder of a lost patch is no heir. | 4 |
+| An owner ran the backup of a lost loan within milliseconds, and died in the same epoch as its thief. | | The loans of a failed thief wait for the epoch, or 1 s. They are then announced, and not lent again. | 3 or 4 |
+| A task that is fatal only on thieves let each step commit, and ended one more thief in the next. | 3 to 15 | An owner stops lending a patch that it has lost in two steps. | 2 |
+| From the third loss on, suspect calls waited 1 s for the witnesses. With a node that restarts every second, nothing committed. | | They wait only after losses without a commit, and only until the recovery is complete. | |
+
+The lost loans replace the rule that announced all compute tasks of the interrupted steps. A witness publishes only from the second lost node on, so a link reset and two kills
+still cannot fail a correct run.
+
+**What remains.** If *every* borrowed task is fatal, 14 to 16 of 16 nodes end, in the traced run before any new epoch, as they do if every patch has a fatal task. All owners lend at once, so no
+rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which forgets the losses: 6 to 15 nodes ended.
+
+With a restart every second among 40 nodes, announcements to the next two ranks cost about 0.8 of 13 steps over 8 seeds, mostly in single delays of 0.4 s. The witnesses are now the
+node's watchers, whose links are open already.
 
 ## On separate machines
 
 The question that one host cannot answer: with real round trips and one core per machine, does each of 2 failures cost at most 3 s, and does the rate
 then return to (N - 2)/N? The slowdown of d32fc89 showed from 63 machines on, and its cause does not depend on the size, so 32 machines are tried.
+
+One-core virtual machines over TCP, `--keep-last 2`, every step committed, steps of about 1.2 s. Each row is one run of each build, alternately. The new build is 19b76c5 with the
+detector above, before its last two changes. *Lost* is the time from the first fault to the end of the run, 30 s later, less 32/30 of the time that a run without faults took for the same steps.
+The *rate* is that of the last 10 s over that run's; (N - 2)/N is 0.94. Before the faults the same ratio was 0.96 to 1.02 for `campaign`, and 0.88 to 1.17 for `solver`, which is the noise.
+
+| workload | fault | apart | lost, d32fc89 | lost, now | rate, d32fc89 | rate, now | longest gaps, now |
+|---|---|---|---|---|---|---|---|
+| `campaign` | SIGKILL, first the coordinator | 1 s | 22.7 s | 0.8 s | 0.31 | 0.90 | 1.5, 1.5 s |
+| `campaign` | SIGSTOP | 0 s | 0.1 s | 1.7 s | 1.01 | 0.90 | 2.6, 1.5 s |
+| `campaign` | SIGSTOP, first the coordinator | 2.5 s | 18.6 s | 2.4 s | 0.29 | 0.93 | 2.9, 2.5 s |
+| `campaign` | machines cut off | 3 s | 17.3 s | 2.5 s | 0.26 | 0.94 | 3.0, 2.2 s |
+| `campaign` | SIGSTOP | 5 s | 15.8 s | 2.2 s | 0.51 | 0.93 | 2.7, 2.3 s |
+| `solver` | SIGKILL | 1 s | 20.6 s | 2.3 s | gaps of 15 and 8 s | 0.97 | 1.8, 1.7 s |
+| `solver` | SIGSTOP, first the coordinator | 3 s | gaps of 15 and 10 s | 5.4 s | | 0.84 | 3.2, 2.5 s |
+
+So two failures cost at most 5.4 s together, against the goal of 6 s. The rate is within the noise of the goal, but for the last row. d32fc89 was still slow when its runs ended, except where both nodes
+left in one epoch. The digests of all 80 steps equal the reference's in every run, and the new build evicted only the two victims in each.

@@ -23,3 +23,9 @@ It now also requeues once per archived step after an expired pause, since other 
 
 **One node per NUMA domain.** The script divides a host only if no task count was given. It passes `--mem-bind=local` to `srun`. `nudge-launch` has
 no `srun`, and uses `--pin`, with which first touch keeps the memory local. Neither was run on a host with several domains.
+
+**In the fault campaign.** The watchdog forks and polls, so the simulator cannot run it. Its three decisions are now pure classes in `supervisor/restart_policy.h`: the restart limit, when a restarted node
+may join, and the measure of a pause. `fault_campaign --unattended` runs them with kills, hangs and lost hosts, also during restarts and stops, and starts nodes in no other way than they and a requeue do.
+Beside the usual checkers, a job must not reach `--max-pause` if all its nodes were restarted, and must end if it cannot continue. The job script's own rule, one requeue per archived step, is not simulated.
+
+**Frozen nodes under `run`.** After `--max-pause` the live nodes exited, and `run` waited for the frozen ones for ever, since only a signal made it kill them. With a time limit, the first exit with code 75 now counts as a stop.

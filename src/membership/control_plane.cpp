@@ -113,6 +113,8 @@ class ReplicatedControlPlane final : public ControlPlane {
       status.reason = *pause_reason_;
     } else if (!state_ || !tree_.is_current()) {
       status.reason = "looking for the coordinator";
+      // Clients take a named coordinator as proof that the answer is current.
+      status.coordinator.clear();
     } else if (!feed_.has_delivered_view()) {
       status.reason = "joining the cluster";
     } else if (!state_->pause_reasons.empty()) {

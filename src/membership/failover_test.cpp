@@ -421,6 +421,32 @@ TEST_F(FailoverTest, SpareVoterReplacesAVerySlowDiskAtOnce) {
   }
 }
 
+TEST_F(FailoverTest, NodeThatLooksForTheCoordinatorNamesNone) {
+  ControlCluster& cluster = start_cluster(5);
+  const MachineIndex index = (cluster.find_coordinator() + 1) % 5;
+  cluster.get_machine(index).pause();
+  cluster.get_simulator().run_for(5s);
+  for (MachineIndex other = 0; other < 5; ++other) {
+    if (other != index) cluster.get_machine(other).cut_power();
+  }
+  ASSERT_EQ(cluster.get_status(index).reason, "looking for the coordinator");
+  EXPECT_EQ(cluster.get_status(index).coordinator, "");
+}
+
+TEST_F(FailoverTest, MissingVoterIsReportedUntilItsDiskWorks) {
+  ControlCluster& cluster = start_cluster(5);
+  const MachineIndex coordinator = cluster.find_coordinator();
+  const ControlPlane& control = cluster.get_node(coordinator)->get_control();
+  EXPECT_EQ(control.describe_voter_shortage(), "");
+  Volume& volume = cluster.get_machine((coordinator + 1) % 5).get_volume();
+  volume.is_failing = true;
+  cluster.get_simulator().run_for(60s);
+  EXPECT_THAT(control.describe_voter_shortage(), HasSubstr("the log has 4 of 5 voters"));
+  volume.is_failing = false;
+  cluster.get_simulator().run_for(2s);
+  EXPECT_EQ(control.describe_voter_shortage(), "");
+}
+
 TEST_F(FailoverTest, FiveNodesContinueWithoutAFailingDisk) {
   for (MachineIndex index = 0; index < 5; ++index) {
     ControlCluster& cluster = start_cluster(5);

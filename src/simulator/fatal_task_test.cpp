@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Step kFatalStep{4};
-constexpr Step kFinalStep{24};
+constexpr Step kLastStepOfRun{24};
 
 class FatalTaskRun final : ClusterObserver {
  public:
@@ -36,11 +36,13 @@ class FatalTaskRun final : ClusterObserver {
     ClusterOptions options{.simulator = {.seed = seed}, .node_count = kNodeCount, .speed_ratio = 3};
     options.machine.worker_count = 1 + seed % 2;
     options.node.policy = policy;
-    options.node.control.settings = {.final_step = kFinalStep, .keep_last = 2};
+    options.node.control.settings = {.final_step = kLastStepOfRun, .keep_last = 2};
     return options;
   }
 
-  bool has_ended() { return cluster_.get_acknowledged_step() == kFinalStep || !cluster_.find_failure_reason().empty(); }
+  bool has_ended() {
+    return cluster_.get_acknowledged_step() == kLastStepOfRun || !cluster_.find_failure_reason().empty();
+  }
 
   void on_node_start(Machine& machine, NodeEnvironment& environment) override {
     const auto run_task = [this, &machine](const Application& inner, TaskContext& task) {
@@ -101,7 +103,7 @@ TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLent) {
     FatalTaskRun run(kDefaultPolicyName, seed,
                      [&](const TaskContext& task) { return selector.is_selected(task) && is_running_task_copy(); });
     EXPECT_THAT(run.count_dead_nodes(), testing::AnyOf(1U, 2U)) << seed;
-    EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kFinalStep) << seed;
+    EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun) << seed;
   }
 }
 

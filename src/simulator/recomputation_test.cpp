@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/offline_reader.h"
+#include "recovery/recomputation.h"
 #include "simulator/testing/lost_records.h"
 #include "stencil/application.h"
 
@@ -73,6 +74,20 @@ TEST_F(RecomputationTest, RestoresEverySavedStepFromTheInitialStateAfterAMinute)
   EXPECT_TRUE(wait_for_reason("step 10 of 20 is verified and stored"));
   EXPECT_EQ(get_status().committed_step, Step{20});
   run_->run_until_finished();
+}
+
+TEST_F(RecomputationTest, SeparateRunCommitsNoStepThatDiffersFromTheHistoryOfItsSource) {
+  std::vector<CommitRecord> history;
+  for (const auto& [step, expected] : compute_expected_run(*application_, Step{40}, 10).steps)
+    history.push_back(expected.commit);
+  ++history.at(2).digest.low;
+  options_.cluster.node.control.check_commit = std::bind_front(compare_with_history, history);
+  run_to_step({25});
+  const MachineIndex coordinator = get_cluster().find_coordinator().value();
+  for (const MachineIndex index : {MachineIndex{0}, coordinator}) get_simulator().get_machine(index).kill();
+  EXPECT_TRUE(wait_for_reason("step 30 was computed again and differs from its commit"));
+  get_simulator().run_for(10s);
+  EXPECT_LT(get_cluster().get_acknowledged_step(), Step{30});
 }
 
 TEST_F(RecomputationTest, StartsFromTheNewestArchivedStep) {
