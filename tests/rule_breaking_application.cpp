@@ -102,7 +102,8 @@ class RuleBreakingApplication final : public Application {
         .awaits({stage.step, round});
     if (mistake_ == "hash_collision") builder.writes(kTable, {0, stage.step <= kFaultyStep ? table_bytes_ : 0});
     if (has_mistake("write_past_range")) builder.writes(kTable, {0, 8});
-    if (has_mistake("reserved_round")) builder.contributes(kEndRunRound, ReductionOperator::kMax, Lifetime::kPersistent);
+    if (has_mistake("reserved_round"))
+      builder.contributes(kEndRunRound, ReductionOperator::kMax, Lifetime::kPersistent);
     if (has_mistake("large_block_id")) builder.reads(kMaxBlockCount);
     if (has_mistake("repeated_receive")) builder.receives(get_previous(stage.patch), 0);
     if (has_mistake("unsent_message")) builder.receives({0}, kExtraTag);

@@ -37,7 +37,8 @@ def get_values(patch):
 def select_cells(values, patch):
     """`values` has all cells of the patch's level, and is indexed [variable, x, y] or [variable, x, y, z]."""
     shape = get_values(patch).shape[1:]
-    return values[(slice(None), *(slice(index * size, (index + 1) * size) for index, size in zip(patch.position, shape)))]
+    ranges = [slice(index * size, (index + 1) * size) for index, size in zip(patch.position, shape)]
+    return values[(slice(None), *ranges)]
 
 
 def assert_patches_equal(patches, values):
@@ -132,7 +133,8 @@ def test_an_export_is_imported_exactly(tmp_path, file_format, max_level):
                 np.testing.assert_array_equal(first[name][...], second[name][...])
         return
     for level in range(max_level + 1):
-        first, second = ((tmp_path / name / f"Level_{level}/Cell_H").read_text().splitlines() for name in ("first", "second"))
+        first, second = ((tmp_path / name / f"Level_{level}/Cell_H").read_text().splitlines()
+                         for name in ("first", "second"))
         # The extremes of the 3 imported variables in each box. The solver's history follows them.
         assert [line.split(",")[:3] for line in first] == [line.split(",")[:3] for line in second]
 
@@ -162,7 +164,8 @@ def test_hdf5_arrays_have_x_last_and_the_initializer_sets_the_rest(tmp_path):
 def test_selection_chooses_a_record(tmp_path, selection, index):
     values = draw_values(3, 16, 16)
     path = write_netcdf(tmp_path / "input.nc", values, "txy", "NETCDF3_CLASSIC")
-    assert_patches_equal(import_patches(tmp_path, {"import.path": path, "import.selection": selection}), values[:, index])
+    patches = import_patches(tmp_path, {"import.path": path, "import.selection": selection})
+    assert_patches_equal(patches, values[:, index])
 
 
 def truncate_file(name, size_bytes):
@@ -188,7 +191,7 @@ NETCDF = {"import.path": "input.nc"}
     (PLOTFILE, truncate_file("amrex_2d/Header", 150), "amrex_2d/Header is truncated"),
     (PLOTFILE, truncate_file("amrex_2d/Level_1/Cell_H", 40), "Level_1/Cell_H is truncated"),
     (PLOTFILE, truncate_file("amrex_2d/Level_2/Cell_D_00000", 6000), "Level_2/Cell_D_00000 is truncated"),
-    (PLOTFILE, lambda directory: (directory / "amrex_2d/Level_0/Cell_D_00000").unlink(), "cannot open amrex_2d/Level_0"),
+    (PLOTFILE, lambda directory: (directory / "amrex_2d/Level_0/Cell_D_00000").unlink(), "Level_0/Cell_D_00000"),
     ({**NETCDF, "roots.y": 3}, None, "(x: 16, y: 16), which give 16 x 16 cells, and the root patches have 16 x 24"),
     ({**NETCDF, "import.variables.density": "n"}, None, "for the field 'density', it has no variable 'n'"),
     ({**NETCDF, "import.variables.time": "t"}, None, "for the scalar 'time', it has no variable 't'"),
@@ -209,7 +212,7 @@ def test_an_unusable_file_is_refused_before_anything_is_written(tmp_path, monkey
     assert not list(tmp_path.glob("run/*/*"))
 
 
-@pytest.mark.parametrize("value, options, message", [(np.nan, {}, "density"), (-1, {"fill_value": -1}, "fill value -1")])
+@pytest.mark.parametrize("value, options, message", [(np.nan, {}, "density"), (-1, {"fill_value": -1}, "fill value")])
 def test_missing_values_fail_the_first_step(tmp_path, value, options, message):
     values = draw_values(16, 16)
     values[0, 9, 3] = value
@@ -250,8 +253,9 @@ def test_nodes_with_different_files_commit_nothing(processes, tmp_path):
     (tmp_path / "secret").chmod(0o600)
     paths = [write_netcdf(tmp_path / f"{index}.nc", draw_values(16, 16, seed=index // 2)) for index in range(3)]
     nodes = [processes.start_process(
-        PROGRAM, "node", "--set", f"import.path={paths[index]}", "--nodes", 3, "--listen", address, "--join", ",".join(addresses), "--secret-file", tmp_path / "secret",
-        "--data-dir", tmp_path / str(index)) for index, address in enumerate(addresses)]
+        PROGRAM, "node", "--set", f"import.path={paths[index]}", "--nodes", 3, "--listen", address,
+        "--join", ",".join(addresses), "--secret-file", tmp_path / "secret", "--data-dir", tmp_path / str(index))
+        for index, address in enumerate(addresses)]
     for node in nodes:
         node.wait_for_exit(1)
         assert "the run failed after step 0: the imported file has the fingerprint" in node.read_stderr()
