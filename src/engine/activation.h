@@ -118,6 +118,13 @@ struct Activation : ActivationState {
     prefetch_object(id);
     prefetch_bytes({reinterpret_cast<const std::byte*>(&cost), reinterpret_cast<const std::byte*>(this + 1)});
   }
+  /// Loads what an estimate of the node's load needs.
+  void prefetch_load_state() const {
+    prefetch_object(load);
+    prefetch_object(cost);
+    __builtin_prefetch(&phase);
+    __builtin_prefetch(&id);
+  }
   void prefetch_delivery_state() const {
     __builtin_prefetch(&mailbox, 1);
     __builtin_prefetch(&lock, 1);

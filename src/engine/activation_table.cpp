@@ -42,6 +42,9 @@ void ActivationTable::advance_step(Activation& activation, const Token& token, c
   const Step step = activation.id.step;
   NUDGE_CHECK(step < activation.last_step);
   if (token != activation.token || input_hash != Hash128{}) {
+    // For the steps that may be uncommitted. See Mailbox for the cost of growing.
+    constexpr std::size_t kInitialRangeCapacity = 10;
+    activation.finished_ranges.reserve(kInitialRangeCapacity);
     add_finished_range(activation, step);
     activation.first_step = step + 1;
     activation.token = token;
@@ -92,13 +95,15 @@ void ActivationTable::add_finished_range(Activation& activation, Step last_step)
 void ActivationTable::drop_steps_through(Step step) {
   dropped_step_.store(step, std::memory_order_relaxed);
   absl::erase_if(finished_by_patch_, [step](auto& entry) {
-    std::erase_if(entry.second, [step](const FinishedRange& range) { return range.last_step <= step; });
-    return entry.second.empty();
+    auto& ranges = entry.second;
+    const auto is_dropped = [step](const FinishedRange& range) { return range.last_step <= step; };
+    ranges.erase(std::ranges::remove_if(ranges, is_dropped).begin(), ranges.end());
+    return ranges.empty();
   });
 }
 
-std::vector<Activation*> ActivationTable::sample_live() const {
-  const std::size_t stride = get_sample_stride();
+std::vector<Activation*> ActivationTable::sample_live(std::size_t max_count) const {
+  const std::size_t stride = get_sample_stride(max_count);
   if (stride == 1) return live_;
   std::vector<Activation*> sample;
   // A regular pattern could select only one kind of children.

@@ -20,6 +20,8 @@ class SafePoint;
 /// SafePoint, so a thread that holds the node lock or a WorkerState::lock can look them up.
 class ActivationTable {
  public:
+  static constexpr std::size_t kMaxSampleCount = 16384;
+
   /// No activation with the same id is admitted. The address is valid for the life of the table.
   Activation& add_activation(const SafePoint& safe_point, ActivationState state);
   /// Finishes its step, unless it is gated: that one is then no longer admitted.
@@ -63,11 +65,21 @@ class ActivationTable {
   void prefetch_lookup(PatchId patch) const { live_by_patch_.prefetch(patch); }
   /// In an order that depends only on the sequence of calls.
   [[nodiscard]] const std::vector<Activation*>& get_live() const { return live_; }
-  /// Estimates look at every this many of get_live, so that their time is bounded. It is 1 for up to 16,384.
-  [[nodiscard]] std::size_t get_sample_stride() const {
-    return 1 + (std::max<std::size_t>(live_.size(), 1) - 1) / 16384;
+  /// Estimates look at every this many of get_live, so that their time is bounded.
+  [[nodiscard]] std::size_t get_sample_stride(std::size_t max_count = kMaxSampleCount) const {
+    return 1 + (std::max<std::size_t>(live_.size(), 1) - 1) / max_count;
   }
-  [[nodiscard]] std::vector<Activation*> sample_live() const;
+  [[nodiscard]] std::vector<Activation*> sample_live(std::size_t max_count = kMaxSampleCount) const;
+  /// Calls `visit(const Activation&)` for each of sample_live, and prefetches the scheduling state of the next ones.
+  template <typename Visitor>
+  void visit_sample(Visitor visit, std::size_t max_count = kMaxSampleCount) const {
+    constexpr std::size_t kPrefetchDistance = 8;
+    const std::vector<Activation*> sample = sample_live(max_count);
+    for (std::size_t index = 0; index < sample.size(); ++index) {
+      if (index + kPrefetchDistance < sample.size()) sample[index + kPrefetchDistance]->prefetch_load_state();
+      visit(std::as_const(*sample[index]));
+    }
+  }
 
   // Thread-safe.
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_.load(std::memory_order_relaxed); }
@@ -85,7 +97,7 @@ class ActivationTable {
   std::vector<Activation*> unused_;
   std::vector<Activation*> live_;
   absl::flat_hash_map<PatchId, SmallVector<Activation*, 1>> live_by_patch_;
-  absl::flat_hash_map<PatchId, std::vector<FinishedRange>> finished_by_patch_;  ///< Of the removed activations.
+  absl::flat_hash_map<PatchId, SmallVector<FinishedRange, 1>> finished_by_patch_;  ///< Of removed activations.
   std::map<std::uint64_t, std::uint64_t> contribution_bytes_;  ///< By round, only for large contributions.
   std::atomic<Step> dropped_step_;
   std::atomic<std::uint64_t> live_bytes_ = 0;

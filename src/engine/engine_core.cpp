@@ -167,9 +167,11 @@ void EngineCore::resume_activations(WorkerState& worker, std::size_t queue_index
 }
 
 std::vector<Activation*> EngineCore::take_gated(const SafePoint& /*safe_point*/, Step step,
-                                                const std::function<bool(ActivationId)>& must_leave) {
+                                                const std::function<bool(ActivationId)>& must_leave,
+                                                bool have_owners_changed) {
   std::vector<Activation*> activations;
   for (WorkerState& worker : workers_.get_all()) {
+    if (!have_owners_changed && &worker != &workers_.get_control()) continue;
     for (auto entry = worker.gated.upper_bound(step); entry != worker.gated.end(); ++entry) {
       std::erase_if(entry->second, [&](const ReleasedActivation& gated) {
         if (!must_leave(gated.reference.activation->id)) return false;

@@ -75,8 +75,10 @@ class EngineCore {
   /// Starts the gated activations that `limits` allow. Enters a safe point if they have changed.
   void open_steps(const StepLimits& limits);
   /// Returns the gated activations after `step` for which `must_leave` holds. The caller removes them.
+  /// Without `have_owners_changed` it may skip those that have finished the previous step on this node.
   [[nodiscard]] std::vector<Activation*> take_gated(const SafePoint& safe_point, Step step,
-                                                    const std::function<bool(ActivationId)>& must_leave);
+                                                    const std::function<bool(ActivationId)>& must_leave,
+                                                    bool have_owners_changed = true);
   void drop_steps_through(const SafePoint& safe_point, Step step);
   /// The newest step of which an activation has been live, or may have begun within a visit.
   [[nodiscard]] Step get_reserved_step() const { return reserved_step_.load(std::memory_order_relaxed); }

@@ -9,13 +9,14 @@ void Engine::set_tile_table(TileTable table) {
   // The ledgers may hold messages for a lost owner. Once they are retained, the new table's replay routes them again.
   if (!router_.has_table()) collect_ledgers();
   const Step known_step = router_.get_known_step();
+  const bool have_owners_changed = !router_.has_table() || table.maps.rbegin()->first > known_step;
   core_.set_last_move_step(safe_point, table.maps.rbegin()->first);
   router_.set_table(std::move(table));
   // The owner may have got the state from another node, and finished the step.
   const auto must_leave = [this](ActivationId id) {
     return id.step <= window_.get_committed_step() || router_.is_remote(id);
   };
-  for (Activation* gated : core_.take_gated(safe_point, known_step, must_leave))
+  for (Activation* gated : core_.take_gated(safe_point, known_step, must_leave, have_owners_changed))
     route_state(remove_activation(safe_point, *gated));
   router_.flush_all();
   window_.set_gate(router_.get_known_step());

@@ -13,6 +13,7 @@ class Mailbox {
  public:
   void add_message(PatchMessage&& message) {
     awaited_count_ += wait_.may_include(message) ? 1 : 0;
+    if (messages_.capacity() == 0) messages_.reserve(kInitialCapacity);
     messages_.push_back(std::move(message));
   }
   /// Starts loading what add_message writes outside this object.
@@ -44,6 +45,10 @@ class Mailbox {
   [[nodiscard]] std::size_t count_messages() const { return messages_.size() + taken_count_; }
 
  private:
+  /// A vector that grows frees memory of another worker's arena. That waits, under the activation's lock, while the
+  /// other worker has a page fault inside malloc.
+  static constexpr std::size_t kInitialCapacity = 16;
+
   std::vector<PatchMessage> messages_;
   MessageWait wait_;
   std::uint32_t awaited_count_ = 0;

@@ -10,6 +10,10 @@ namespace {
 constexpr double kSlowdownWindowSeconds = 1;
 /// A task that has overrun its estimate is expected to go on for this share of the overrun. Most overruns are stalls.
 constexpr double kContinuedOverrunShare = 0.25;
+/// Inline patches cannot be lent, so their load need not be exact. A walk over thousands stops the workers for longer
+/// than their step should take.
+constexpr std::size_t kInlineSampleCount = 512;
+constexpr double kMaxNegligibleQueuedShare = 0.05;
 
 bool has_blocked_compute_task(const Activation& activation) {
   for (TaskIndex task = 0; task < activation.tasks.size(); ++task) {
@@ -25,6 +29,7 @@ bool has_blocked_compute_task(const Activation& activation) {
 void LoadMeter::add_tasks(Duration cpu_time, Duration elapsed_time) {
   elapsed_seconds_ += to_seconds(elapsed_time);
   cpu_seconds_ += to_seconds(cpu_time);
+  unpredicted_seconds_ += to_seconds(cpu_time);
   const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(worker_count_);
   if (cpu_seconds_ > window_seconds) elapsed_seconds_ *= window_seconds / std::exchange(cpu_seconds_, window_seconds);
 }
@@ -53,19 +58,35 @@ double LoadMeter::estimate_running_seconds(TimePoint now) const {
   return seconds;
 }
 
-PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
+std::optional<double> LoadMeter::estimate_inline_seconds() const {
+  const ActivationTable& table = core_.get_table();
+  const auto weight = static_cast<double>(table.get_sample_stride(kInlineSampleCount));
+  if (weight == 1) return std::nullopt;
+  double inline_seconds = 0;
+  double queued_seconds = unpredicted_seconds_;
+  table.visit_sample(
+      [&](const Activation& activation) {
+        (activation.runs_inline ? inline_seconds : queued_seconds) += weight * activation.load.task_seconds;
+      },
+      kInlineSampleCount);
+  return queued_seconds < kMaxNegligibleQueuedShare * inline_seconds ? std::optional(inline_seconds) : std::nullopt;
+}
+
+PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) {
   const SafePoint safe_point = core_.enter_safe_point();
+  const std::optional<double> inline_seconds = estimate_inline_seconds();
+  unpredicted_seconds_ = 0;
+  if (inline_seconds) return {.task_seconds = CompactFloat(*inline_seconds), .slowdown = CompactFloat(get_slowdown())};
   const auto weight = static_cast<double>(core_.get_table().get_sample_stride());
   double task_seconds = 0;
   double lendable_seconds = 0;
   // Sums over the lendable tasks, weighted by their seconds.
   double gain_sum = 0;
   double stage_count_sum = 0;
-  for (const Activation* live : core_.get_table().sample_live()) {
-    const Activation& activation = *live;
+  core_.get_table().visit_sample([&](const Activation& activation) {
     if (activation.runs_inline) {
       task_seconds += weight * activation.load.task_seconds;
-      continue;
+      return;
     }
     const PatchCost& cost = activation.cost;
     const CostModel& model = core_.get_workers().get_worker(activation.worker_index).cost_model;
@@ -78,7 +99,7 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
       gain_sum += step_seconds * seconds / costs.estimate_transfer_seconds(task.transfer_bytes);
       stage_count_sum += step_seconds * std::max({cost.stage_count, cost.previous_stage_count, 1U});
     }
-  }
+  });
   PredictedLoad load{.task_seconds = CompactFloat(task_seconds), .slowdown = CompactFloat(get_slowdown())};
   if (lendable_seconds == 0) return load;
   const double stage_count = stage_count_sum / lendable_seconds;
@@ -93,15 +114,14 @@ PredictedLoad LoadMeter::predict_load(const LoanCosts& costs) const {
 StageKey LoadMeter::find_blocked_stage() const {
   const SafePoint safe_point = core_.enter_safe_point();
   StageKey stage = kMaxStageKey;
-  for (const Activation* live : core_.get_table().sample_live()) {
-    const Activation& activation = *live;
+  core_.get_table().visit_sample([&](const Activation& activation) {
     const bool is_gated = activation.phase == Activation::Phase::kGated;
     stage = std::min(stage, make_stage_key(activation.id.step + (is_gated ? 0 : 1), 0));
     if (activation.runs_inline || activation.phase != Activation::Phase::kInStage || get_stage_key(activation) >= stage)
-      continue;
-    if (!activation.execution.is_awaiting_reduction() && !activation.execution.is_awaiting_message()) continue;
+      return;
+    if (!activation.execution.is_awaiting_reduction() && !activation.execution.is_awaiting_message()) return;
     stage = get_stage_key(activation) + (has_blocked_compute_task(activation) ? 0 : 1);
-  }
+  });
   return stage;
 }
 

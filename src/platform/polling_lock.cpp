@@ -4,18 +4,18 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <chrono>
-
 namespace nudge {
 namespace {
 
 /// About what it costs to sleep and be woken.
-constexpr auto kMaxLockPollingTime = std::chrono::microseconds(20);
+thread_local std::chrono::nanoseconds max_polling_time = std::chrono::microseconds(20);
 
 }  // namespace
 
+void PollingLock::set_thread_polling_time(std::chrono::nanoseconds duration) { max_polling_time = duration; }
+
 void PollingLock::wait_for_lock() {
-  const auto deadline = std::chrono::steady_clock::now() + kMaxLockPollingTime;
+  const auto deadline = std::chrono::steady_clock::now() + max_polling_time;
   do {
     if (state_.load(std::memory_order_relaxed) == kFree && try_lock()) return;
   } while (std::chrono::steady_clock::now() < deadline);

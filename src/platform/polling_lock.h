@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 
 namespace nudge {
@@ -9,6 +10,9 @@ namespace nudge {
 /// A thread that finds it held polls briefly and then sleeps, because the holder may have been preempted.
 class PollingLock {
  public:
+  /// How long the calling thread polls. A thread with a core of its own loses nothing by polling longer.
+  static void set_thread_polling_time(std::chrono::nanoseconds duration);
+
   void lock() {
     if (!try_lock()) wait_for_lock();
   }

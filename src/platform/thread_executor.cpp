@@ -24,8 +24,10 @@ constexpr Duration kMaxLockSpinTime = std::chrono::microseconds(50);
 constexpr Duration kLockBypassInterval = std::chrono::microseconds(20);
 /// A pinned one does that for this long. Workers that sleep on the lock wake one after another.
 constexpr Duration kMaxPinnedLockPollingTime = std::chrono::milliseconds(2);
-/// A pinned worker that has no job polls for this long, since the node's other workers usually queue one soon.
-constexpr Duration kMaxJobPollingTime = std::chrono::microseconds(200);
+/// A pinned worker that has no job polls for this long, which covers the waits between a solver's exchanges.
+constexpr Duration kMaxJobPollingTime = std::chrono::milliseconds(2);
+/// It polls a PollingLock for this long, which covers most safe points. Their end would otherwise wake each worker.
+constexpr Duration kMaxSafePointPollingTime = std::chrono::microseconds(300);
 /// A part whose wall time is within this fraction of the expected time was hardly preempted, and needs no system call.
 constexpr int kExpectedTimeDivisor = 10;
 constexpr Duration kWorkerStopTimeout = std::chrono::seconds(2);
@@ -195,6 +197,7 @@ void ThreadExecutor::stop_workers() {
 void ThreadExecutor::run_worker(Worker& worker) {
   pthread_setname_np(pthread_self(), kWorkerThreadName);
   if (!processors_.empty()) pin_thread(processors_.at(worker.index));
+  if (processors_.size() > 1) PollingLock::set_thread_polling_time(kMaxSafePointPollingTime);
   lower_thread_priority();
   if (workers_.size() <= kMaxWorkersWithOwnArenas) request_huge_pages();
   BufferCache buffer_cache(0);

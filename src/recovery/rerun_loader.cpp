@@ -7,6 +7,8 @@ namespace {
 
 /// Bounds the memory of records that have been read but not yet converted.
 constexpr std::size_t kMaxRunningLoads = 32;
+/// The initial patches that exist already are admitted in slices of this many, which take about a millisecond.
+constexpr std::size_t kMaxLoadsPerCallback = 256;
 
 /// A share of the initial patches, and of the ids between them.
 std::optional<PatchRange> find_origin_range(const Application& application, std::optional<RecordShare> share) {
@@ -73,7 +75,12 @@ void RerunLoader::list_records(Step step, const RecordFilter& filter,
 }
 
 void RerunLoader::start_loads() {
-  while (running_count_ < kMaxRunningLoads && !queued_loads_.empty()) {
+  // Otherwise each admission would stop the workers again.
+  std::optional<SafePoint> safe_point;
+  if (!queued_loads_.empty() && queued_loads_.front().entry.evidence != Evidence::kRecord)
+    safe_point.emplace(engine_.get_core().get_workers());
+  for (std::size_t count = 0; running_count_ < kMaxRunningLoads && !queued_loads_.empty(); ++count) {
+    if (count == kMaxLoadsPerCallback) return start_timer_.start_unless_pending(Duration::zero());
     const Load load = std::move(queued_loads_.front());
     queued_loads_.pop_front();
     ++running_count_;
@@ -87,7 +94,7 @@ void RerunLoader::start_load(const Load& load) {
   if (id.step <= engine_.get_window().get_committed_step()) return finish_load(load, std::nullopt);
   if (load.entry.evidence == Evidence::kRecord) return read_record(load);
   if (std::optional<PatchState> patch = initial_patches_.take_patch(load.entry.rank))
-    return submit_creation(load, [patch = std::move(*patch)]() mutable { return std::move(patch); });
+    return admit_patch(load, std::move(*patch));
   submit_creation(load,
                   [this, index = load.entry.rank] { return PatchState::create_initial(context_.application, index); });
 }
@@ -119,11 +126,14 @@ void RerunLoader::submit_creation(const Load& load, std::function<PatchState()> 
   const auto patch = std::make_shared<PatchState>();
   dispatcher_.submit_job({[patch, create_patch = std::move(create_patch)] { *patch = create_patch(); },
                           [this, patch, load] {
-                            if (!is_current(load)) return;
-                            ActivationState state{.execution = PatchExecution(std::move(*patch))};
-                            state.begin_step(load.entry.summary.id.step, load.entry.summary.input_hash);
-                            finish_load(load, std::move(state));
+                            if (is_current(load)) admit_patch(load, std::move(*patch));
                           }});
+}
+
+void RerunLoader::admit_patch(const Load& load, PatchState patch) {
+  ActivationState state{.execution = PatchExecution(std::move(patch))};
+  state.begin_step(load.entry.summary.id.step, load.entry.summary.input_hash);
+  finish_load(load, std::move(state));
 }
 
 void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> state) {

@@ -48,6 +48,7 @@ class RerunLoader {
   void read_record(const Load& load);
   /// Runs `create_patch` on a worker.
   void submit_creation(const Load& load, std::function<PatchState()> create_patch);
+  void admit_patch(const Load& load, PatchState patch);
   void finish_load(const Load& load, std::optional<ActivationState> state);
   void set_pause_reason(const std::string& reason);
   [[nodiscard]] bool is_current(const Load& load) const { return load.epoch == context_.messenger.get_epoch(); }

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kProgressCheckInterval = 500ms;
 /// The last usable disk of a failure domain counts as unwritable after this multiple of a slow replica's timeout.
 constexpr std::uint32_t kUnresponsiveTimeoutFactor = 15;
+/// A group is encoded in one callback, which takes about 2 us per record however small they are.
+constexpr std::size_t kMaxGroupRecordCount = 8192;
 
 std::vector<Chunk*> list_chunks(std::vector<PatchRecord>& records) {
   std::vector<Chunk*> chunks;
@@ -110,7 +112,7 @@ void RecordWriter::add_record(PatchRecord record) {
   }
   for (const std::uint64_t size_bytes : record.block_sizes) group.block_bytes += size_bytes;
   group.records.push_back(std::move(record));
-  if (group.data_bytes >= context_.get_write_limits().group_bytes) {
+  if (group.data_bytes >= context_.get_write_limits().group_bytes || group.records.size() >= kMaxGroupRecordCount) {
     group.is_flushed = true;
     send_flushed_groups();
   }
