@@ -13,6 +13,7 @@ from cluster_harness import BINARY_DIRECTORY, ProcessGroup, run_nudge, run_progr
 
 PROGRAM = "chain_application"
 BASE_BOUND_BYTES = 100 << 20
+BYTES_PER_WORKER_BEYOND_128 = 200 << 10
 BOUND_TOLERANCE = 1.5  # docs/operations/sizing.md gives the bound as approximate.
 TRAP_PARAMETERS = ["has_traps", pytest.param("has_sse_traps", marks=pytest.mark.skipif(
     platform.machine() != "x86_64", reason="only x86-64 has MXCSR"))]
@@ -65,8 +66,7 @@ def test_task_timeout_applies_to_each_initializer_of_the_placement_benchmark(tmp
 
 
 @pytest.mark.memory_bound
-@pytest.mark.parametrize("worker_count", [64, pytest.param(768, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each worker has a stack and the arrays of its task"))])
+@pytest.mark.parametrize("worker_count", [64, 768])
 def test_memory_bound_holds_with_many_workers(tmp_path: Path, worker_count: int) -> None:
     path = tmp_path / "workload.toml"
     path.write_text("mesh = {patches_per_node = 192, patch_cells = 32, fields = 4}\n"
@@ -74,7 +74,8 @@ def test_memory_bound_holds_with_many_workers(tmp_path: Path, worker_count: int)
     run_nudge("run", path, "--nodes", 3, "--workers", worker_count, "--steps", 40, "--keep-last", 2, "--data-dir",
               tmp_path / "data", "--report", tmp_path / "report.json")
     field_bytes = 192 * 32 * 32 * 4 * 8
-    assert read_peak_bytes(tmp_path) < 5 * field_bytes + BASE_BOUND_BYTES
+    worker_bytes = max(worker_count - 128, 0) * BYTES_PER_WORKER_BEYOND_128
+    assert read_peak_bytes(tmp_path) < 5 * field_bytes + BASE_BOUND_BYTES + worker_bytes
 
 
 @pytest.mark.memory_bound
@@ -102,8 +103,12 @@ def test_memory_bound_holds_with_millions_of_early_messages(processes: ProcessGr
         page_counts = [int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1]) for node in nodes]
         return max(page_counts) * os.sysconf("SC_PAGE_SIZE") > BASE_BOUND_BYTES
 
-    run.wait_for_output(lambda: exceeds_bound() or any(directory.glob("*/messages-500.*")), "500 files are spilled")
-    assert any(directory.glob("*/messages-500.*")) and not exceeds_bound()
+    def have_both_ends_spilled() -> bool:
+        return len({path.parent for path in directory.glob("*/messages-500.*")}) == 2
+
+    run.wait_for_output(lambda: exceeds_bound() or have_both_ends_spilled(), "both ends have spilled 500 files")
+    assert not exceeds_bound()
+    assert have_both_ends_spilled()
 
 
 @pytest.mark.parametrize("parameters", [

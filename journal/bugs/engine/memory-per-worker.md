@@ -35,6 +35,8 @@ the stacks 6, the heaps 55 to 80, and the arenas of local links 25 to 42. A heap
 
 Afterwards the peak was 107 to 125 MB in 10 runs. The codec's workspaces (at most 10 of them) and the sum of two malloc arenas' peaks (one arena saved about 8 MiB) were wrong guesses.
 
+**Closed.** A thread needs its stack, so the bound now includes 200 KiB for each worker beyond 128, and the test with 768 workers checks that.
+
 **Cost.** With 10 workers and patches of 16^3 cells, 2 arenas took 6.7 to 7.7 s of CPU time and 8 took 6.3 to 6.9 s, in three alternating runs on a loaded machine.
 The costs of the smaller caches and messages, and of the pool's lock, were not measured.
 

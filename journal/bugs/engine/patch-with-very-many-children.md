@@ -19,3 +19,12 @@ of the fault campaign. The other two, 5119 and 5830, failed in the same way with
 of a reduction's result, and the moves of a new tile table. `Borrower::cancel_tasks` scans its whole queue for each message, and led one profile.
 With 400,000 patches, 1 of 2 runs of 6 steps had one eviction, and so had a run under `--policy shuffle`. Both runs with an eviction finished.
 `test_patch_with_very_many_children_evicts_no_node` now includes the step after the spawn. It depends on the load, and stays a non-strict expected failure.
+
+**The longest holds of the node lock,** with 400,000 children on one of 4 nodes, in single runs on a loaded machine. The goal is 50 ms.
+
+| callback | before | after | cause |
+|---|---|---|---|
+| the flush of a step's records | 790 and 640 ms | not among the longest | A group had a limit of bytes only. It now has at most 8,192 records. |
+| the commit | 690 | 430 | It frees every record. The activation table's share, a vector per patch, is gone. |
+| the end of a step | in the first row | 260 and 210 | By the profile: the survey of all patches, and splitting their ids by owner. |
+| a tile table | | 90 | It looks up the owner of every new child. |

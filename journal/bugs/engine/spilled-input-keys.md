@@ -17,4 +17,15 @@ That is 46 and 3 bytes per message. `kStep` results, irregular arrivals and the 
 **Open.** The growth is still linear, so about 10 million early messages reach the bound. An index on disk was not built: the reducer needs
 `contains` synchronously. The irregular tags of a patch are unchanged, see `journal/bugs/engine/memory-per-round.md`.
 
+**The test became flaky:** one of three CI runs had no 500th spill file. Its log is lost, and the failure was not reproduced. The suspected slices of the backlog search
+are not involved, since a stage of this chain has one port. Two margins were small:
+
+| | before | after |
+|---|---|---|
+| time to 500 files, against a timeout of 180 s | 190 files in 60 s at a load of 120. Beside the new build: 218 in 40 s | 23 s |
+| the recipient's peak while every 40th write stalls for 1.5 s, against 100 MiB | 79 MiB | 58 MiB, and 67 for the sender |
+
+Each of the 3 million rounds was a network message, because one interrupted task among 500,000 kept the sender out of the inline path. The send window counted 80 bytes for a message that takes
+240 in the backlog. Both are fixed. Half of the gain in time was no gain: the sender now fills its files twice as fast as the recipient. So the test waits for 500 files at both ends.
+
 **Tests.** `test_memory_bound_holds_with_millions_of_early_messages`, which was expected to fail, and `PackedMap.MatchesStdMapUnderRandomOperations`.
