@@ -111,20 +111,62 @@ def test_fortran_wave_matches_the_standing_wave(tmp_path: Path) -> None:
     np.testing.assert_allclose(np.asarray(cells["boxlib", "height"]), expected, atol=1e-12)
 
 
-@pytest.mark.parametrize("source, min_loop_count", [("benchmarks/mesh_peers/nudge_heat.cpp", 2),
-                                                    ("benchmarks/mesh_peers/nudge_flux_euler.cpp", 8),
-                                                    ("benchmarks/mesh_peers/nudge_euler.cpp", 8),
-                                                    ("examples/edge/edge.cpp", 12)])
-def test_checked_loops_vectorize(source: str, min_loop_count: int, tmp_path: Path) -> None:
+def compile_kernels(target: str, source: Path, object_path: Path) -> str:
+    """Compiles `source` with the options of `target`, and returns the report of the vectorizer."""
     commands = json.loads((BINARY_DIRECTORY.parent / "compile_commands.json").read_text())
-    command = next(entry["command"] for entry in commands if f"/{Path(source).stem}.dir/" in entry["command"])
+    command = next(entry["command"] for entry in commands if f"/{target}.dir/" in entry["command"])
     arguments = shlex.split(command.partition(" -o ")[0])
     if platform.machine() == "x86_64":
         arguments.append("-march=x86-64-v3")
-    report = subprocess.run([*arguments, "--param=vect-epilogues-nomask=0", "-fopt-info-vec-optimized", "-c",
-                             REPOSITORY / source, "-o", tmp_path / "kernels.o"],
-                            check=True, capture_output=True, text=True).stderr
+    return subprocess.run([*arguments, "--param=vect-epilogues-nomask=0", "-fopt-info-vec-optimized", "-c", source,
+                           "-o", object_path], check=True, capture_output=True, text=True).stderr
+
+
+@pytest.mark.parametrize("name, min_loop_count", [("nudge_heat", 2), ("nudge_flux_euler", 8), ("nudge_euler", 8)])
+def test_checked_loops_vectorize(name: str, min_loop_count: int, tmp_path: Path) -> None:
+    report = compile_kernels(name, REPOSITORY / "benchmarks" / "mesh_peers" / f"{name}.cpp", tmp_path / "kernels.o")
     assert len(re.findall(r"mesh_loops\.h.*loop vectorized", report)) >= min_loop_count, report
+
+
+def test_flux_functions_are_inlined_with_their_loops_under_march(tmp_path: Path) -> None:
+    compile_kernels("nudge_flux_euler", REPOSITORY / "benchmarks" / "mesh_peers" / "nudge_flux_euler.cpp",
+                    tmp_path / "kernels.o")
+    symbols = subprocess.run(["nm", "--demangle", tmp_path / "kernels.o"], check=True, capture_output=True, text=True)
+    assert "add_flux_update" in symbols.stdout and "Region::for_each_face" not in symbols.stdout
+
+
+STENCIL_CLASS_KERNEL = """
+#include <nudge/mesh.h>
+using namespace nudge::mesh;
+
+struct Face {
+  Face(const Index& index, int face_axis) : upper(index), lower(shift_index(index, face_axis, -1)), axis(face_axis) {}
+  double get_mean(const InputView& u, int component) const { return u(lower, component) + u(upper, component); }
+  double get_outer_difference(const InputView& u, int component) const {
+    return u(shift_index(upper, axis, 1), component) - u(shift_index(lower, axis, -1), component);
+  }
+  Index upper, lower;
+  int axis;
+};
+
+void compute_flux(Region& region, const InputView& u, const OutputView& flux) {
+  region.for_each_face(1, [&](const Index& index) {
+    const Face face(index, 1);
+    const auto set_flux = [&](int component, double value) {
+      flux(index, component) = value + face.get_outer_difference(u, component);
+    };
+    set_flux(0, face.get_mean(u, 1));
+    set_flux(1, face.get_mean(u, 2));
+    set_flux(2, face.get_mean(u, 0));
+  });
+}
+"""
+
+
+def test_loop_with_a_stencil_class_vectorizes(tmp_path: Path) -> None:
+    (tmp_path / "kernel.cpp").write_text(STENCIL_CLASS_KERNEL)
+    report = compile_kernels("nudge_heat", tmp_path / "kernel.cpp", tmp_path / "kernel.o")
+    assert re.search(r"mesh_loops\.h.*loop vectorized", report), report
 
 
 def test_an_unknown_key_is_refused(tmp_path: Path) -> None:

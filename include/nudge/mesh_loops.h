@@ -44,9 +44,10 @@ struct PrefetchQueue {
 inline thread_local constinit PrefetchQueue prefetch_queue;
 
 /// Calls `function`, and returns the violations of its accesses. See mesh_index_limits.h.
+/// Flattening it before its loop gives g++ another round of passes to find the offsets that a class of the user holds.
 template <bool IsSpeculative, typename Function>
-std::uint64_t visit_index(Function& function, int kind, int i, int j, int k, std::uint64_t upper_face_mask = ~0ULL,
-                          int margins = 0) {
+[[gnu::flatten]] std::uint64_t visit_index(Function& function, int kind, int i, int j, int k,
+                                           std::uint64_t upper_face_mask = ~0ULL, int margins = 0) {
   loop_state = {LoopValue{i}, LoopValue{j}, LoopValue{k}, LoopValue{kind}, LoopValue{IsSpeculative}, {}, {}};
   loop_state.upper_face_mask = LoopFlags{upper_face_mask};
   loop_state.margins = LoopValue{margins};
