@@ -21,3 +21,17 @@ file as zeros, without an error. So the reader computes the least size of such a
 
 **Tried with** plotfiles that AMReX 27.01 wrote on 1 to 3 ranks (doubles, big-endian floats, no FAB headers, 3D with a ratio of 4, boxes of 6 cells on patches of 8), and an output
 file of BOUT++'s blob2d. They are in `tests/import_samples`.
+
+## Speed
+
+`reference --steps 1 --threads 4` on 3 variables of 256^3 doubles (400 MB) from cached files, in seconds. Single runs on a loaded machine.
+
+| file | patches of 32^3 | of 8^3, one read per patch | of 8^3, read in groups of 32^3 cells |
+|---|---|---|---|
+| none: an initializer | 0.3 | 1.1 | |
+| plotfile | 0.5 | 1.6 | |
+| NetCDF-4, contiguous | 1.8 | 16.8 | 3.2 |
+| NetCDF classic | 2.4 | 8.1 | 3.5 |
+| NetCDF-4, deflated chunks of 128^3 | 8.0 | 13.8 | 7.2 |
+
+The library is not thread-safe, so one thread of a node reads at a time. It mostly copies whole rows and planes of the file for each call, which the groups amortize.

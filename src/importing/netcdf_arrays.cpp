@@ -6,7 +6,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <deque>
 #include <map>
+#include <mutex>
+#include <numeric>
 #include <set>
 
 #include "base/check.h"
@@ -50,6 +54,18 @@ struct SelectedArray {
   std::vector<std::size_t> start;
   std::vector<std::size_t> shape;
   std::vector<std::size_t> axis_dimensions;  ///< By axis of the mesh: the index of its dimension.
+};
+
+/// The library takes nearly as long for 8^3 cells as for 32^3, so small patches are read in groups. The cache then has
+/// at most 4 MiB.
+constexpr double kMaxBlockCellCount = 1 << 15;
+constexpr std::size_t kMaxCachedBlockCount = 16;
+
+struct ValueBlock {
+  int variable = 0;
+  Box cells;
+  std::array<std::size_t, 3> strides{};
+  std::vector<double> values;
 };
 
 class NetcdfArrays final : public ArrayFile {
@@ -113,30 +129,54 @@ class NetcdfArrays final : public ArrayFile {
 
   void read_values(std::size_t /*level*/, const Box& cells, std::span<const int> variables,
                    std::span<const OutputView> outputs) const override {
-    std::vector<double> values(cells.count_indices());
     for (std::size_t slot = 0; slot < variables.size(); ++slot) {
-      SelectedArray array = arrays_[variables[slot]];
-      for (int axis = 0; const std::size_t dimension : array.axis_dimensions) {
-        array.start[dimension] += cells.lower[axis];
-        array.shape[dimension] = cells.get_extent(axis++);
-      }
-      std::array<std::size_t, 3> strides{};
-      for (int axis = 0; const std::size_t dimension : array.axis_dimensions) {
-        strides[axis] = 1;
-        for (const std::size_t length : std::span(array.shape).subspan(dimension + 1)) strides[axis] *= length;
-        ++axis;
-      }
-      dataset_.read_values(array.path, array.start, array.shape, values);
+      const std::shared_ptr<const ValueBlock> block = load_block(variables[slot], find_block_cells(cells));
       cells.for_each_index([&](const Index& cell) {
         std::size_t index = 0;
-        for (int axis = 0; axis < 3; ++axis) index += strides[axis] * (cell[axis] - cells.lower[axis]);
-        *outputs[slot].get_address(cell) = values[index];
+        for (int axis = 0; axis < 3; ++axis) index += block->strides[axis] * (cell[axis] - block->cells.lower[axis]);
+        *outputs[slot].get_address(cell) = block->values[index];
       });
     }
     file_.check_is_unchanged();
   }
 
  private:
+  /// The aligned group of patches that is read together with the patch of `cells`.
+  [[nodiscard]] Box find_block_cells(const Box& cells) const {
+    int factor = 1;
+    while (cells.count_indices() * std::pow(2 * factor, domain_.dimension_count) <= kMaxBlockCellCount) factor *= 2;
+    Box block = cells;
+    for (int axis = 0; axis < domain_.dimension_count; ++axis) {
+      const int extent = factor * cells.get_extent(axis);
+      block.lower[axis] = cells.lower[axis] / extent * extent;
+      block.upper[axis] = std::min(block.lower[axis] + extent, domain_.root_shape[axis]);
+    }
+    return block;
+  }
+
+  [[nodiscard]] std::shared_ptr<const ValueBlock> load_block(int variable, const Box& cells) const {
+    const std::lock_guard lock(cache_mutex_);
+    for (const auto& block : cached_blocks_) {
+      if (block->variable == variable && block->cells == cells) return block;
+    }
+    const auto block = std::make_shared<ValueBlock>(ValueBlock{variable, cells});
+    SelectedArray array = arrays_[variable];
+    for (int axis = 0; const std::size_t dimension : array.axis_dimensions) {
+      array.start[dimension] += cells.lower[axis];
+      array.shape[dimension] = cells.get_extent(axis++);
+    }
+    for (int axis = 0; const std::size_t dimension : array.axis_dimensions) {
+      const auto faster_lengths = std::span(array.shape).subspan(dimension + 1);
+      block->strides[axis++] =
+          std::reduce(faster_lengths.begin(), faster_lengths.end(), std::size_t{1}, std::multiplies());
+    }
+    block->values.resize(cells.count_indices());
+    dataset_.read_values(array.path, array.start, array.shape, block->values);
+    if (block->values.size() > kMaxBlockCellCount) return block;
+    if (cached_blocks_.size() == kMaxCachedBlockCount) cached_blocks_.pop_back();
+    return cached_blocks_.emplace_front(block);
+  }
+
   [[nodiscard]] static SelectedArray select_indices(const NetcdfVariable& variable,
                                                     const std::map<std::string, IndexSelection>& selections) {
     SelectedArray array{variable.path};
@@ -200,6 +240,8 @@ class NetcdfArrays final : public ArrayFile {
   ImportedDomain domain_;
   std::map<std::string, IndexSelection> selections_;
   std::vector<SelectedArray> arrays_;
+  mutable std::mutex cache_mutex_;
+  mutable std::deque<std::shared_ptr<const ValueBlock>> cached_blocks_;  ///< Newest first.
 };
 
 }  // namespace
