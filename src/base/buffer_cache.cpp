@@ -5,6 +5,8 @@
 #include <new>
 #include <utility>
 
+#include "base/large_block_pool.h"
+
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
 #endif
@@ -16,8 +18,16 @@ constexpr std::size_t kMaxCachedBlockBytes = BufferCache::kMaxCachedBytes / 2;
 /// For the caches of all workers of a node without patches. A worker's stack and arrays count towards its share.
 constexpr std::size_t kBaseTotalCachedBytes = std::size_t{8} << 20U;
 constexpr std::size_t kAssumedWorkerBytes = std::size_t{128} << 10U;
+constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMinPooledBlockBytes = std::size_t{8} << 20U;
 
 thread_local BufferCache* thread_cache = nullptr;
+
+/// It is never destroyed, because static objects may hold buffers.
+LargeBlockPool& get_large_block_pool() {
+  static auto* const kPool = new LargeBlockPool(4 * kMinPooledBlockBytes);
+  return *kPool;
+}
 
 /// There are 8 size classes between two powers of two, and none is narrower than 16 bytes.
 std::size_t get_class_shift(std::size_t size_bytes) { return std::max<std::size_t>(std::bit_width(size_bytes), 8) - 4; }
@@ -48,12 +58,16 @@ void BufferCache::set_capacity(std::size_t capacity_bytes) {
 }
 
 std::size_t BufferCache::round_size(std::size_t size_bytes) {
+  // Mappings of whole huge pages keep them when they move.
+  if (size_bytes >= kMinPooledBlockBytes)
+    return std::max(size_bytes, (size_bytes + kHugePageBytes - 1) & -kHugePageBytes);
   if (size_bytes > kMaxCachedBlockBytes) return size_bytes;
   const std::size_t mask = (std::size_t{1} << get_class_shift(size_bytes)) - 1;
   return (size_bytes + mask) & ~mask;
 }
 
 void* BufferCache::allocate_memory(std::size_t size_bytes) {
+  if (size_bytes >= kMinPooledBlockBytes) return get_large_block_pool().allocate_memory(size_bytes);
   if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator new(size_bytes);
   FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
   if (head == nullptr) return ::operator new(size_bytes);
@@ -65,6 +79,7 @@ void* BufferCache::allocate_memory(std::size_t size_bytes) {
 }
 
 void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept {
+  if (size_bytes >= kMinPooledBlockBytes) return get_large_block_pool().release_memory(memory, size_bytes);
   if (thread_cache == nullptr || size_bytes > std::min(kMaxCachedBlockBytes, thread_cache->capacity_bytes_))
     return ::operator delete(memory);
   // Otherwise sizes that are no longer in use could fill the cache for good.
