@@ -3,10 +3,12 @@
 import contextlib
 import fcntl
 import json
+import math
 import os
 import re
 import subprocess
 import tempfile
+import time
 import warnings
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -26,6 +28,9 @@ if TYPE_CHECKING:
 PathArgument = str | os.PathLike[str]
 Box = tuple[Sequence[float], Sequence[float]]
 PIPE_BYTES = 1 << 20
+READ_BUFFER_BYTES = 1 << 16
+# Reporting takes longer than reading a small patch.
+PROGRESS_INTERVAL_S = 0.05
 EXIT_CODE_LINE = re.compile(r"^exit code: (\d+)$", re.MULTILINE)
 ERROR_PREFIX = re.compile(r"^error: ", re.MULTILINE)
 WARNING_LINE = re.compile(r"^warning: (.*)$", re.MULTILINE)
@@ -154,8 +159,11 @@ class Client:
                         selection_arguments: list[str]) -> Generator[Patch, None, None]:
         with self._run_subcommand("export", *self._format_step(step, recompute), "--output=/dev/stdout",
                                   *selection_arguments) as (_, output):
+            report_time_s = -math.inf
             for patch in read_raw_export(output, allows_empty=bool(selection_arguments)):
-                self._cache.report_progress()
+                if (time_s := time.monotonic()) >= report_time_s + PROGRESS_INTERVAL_S:
+                    report_time_s = time_s
+                    self._cache.report_progress()
                 yield patch
 
     def _read_output(self, name: str, *arguments: str) -> str:
@@ -172,7 +180,7 @@ class Client:
             try:
                 process = subprocess.Popen([self._program, name, *self._cluster_arguments, *arguments],
                                            stdin=input_reader, stdout=subprocess.PIPE, stderr=error_file,
-                                           env={**os.environ, **self._environment})
+                                           bufsize=READ_BUFFER_BYTES, env={**os.environ, **self._environment})
             except OSError as error:
                 raise NudgeError(f"cannot start {self._program}: {error.strerror}; pass its path as program") from error
             with process:

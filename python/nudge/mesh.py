@@ -57,6 +57,8 @@ class MeshLayout:
         self._scalar_names = _find_names(configuration, "scalar")
         self._field_names = _find_names(configuration, "field")
         self._field_shapes = {index: self._compute_shape(configuration, index) for index in self._field_names}
+        self._axes = (0, *range(len(self.root_patches), 0, -1))
+        self._cell_sizes: dict[int, tuple[float, ...]] = {}
         self._species = {block: (name, _create_particle_type(configuration, block))
                          for block, name in _find_names(configuration, "particles").items()}
 
@@ -65,18 +67,15 @@ class MeshLayout:
         level, *position, scalar_count = DESCRIPTOR_HEADER.unpack_from(patch.descriptor)
         position = position[:len(self.root_patches)]
         scalars = struct.unpack_from(f"<{scalar_count}d", patch.descriptor, DESCRIPTOR_HEADER.size)
-        cell_size = tuple((upper - lower) / (root_count * cell_count << level * is_refined)
-                          for lower, upper, root_count, cell_count, is_refined
-                          in zip(self.lower, self.upper, self.root_patches, self.patch_shape, self.refined_axes))
+        cell_size = self._cell_sizes.get(level) or self._cell_sizes.setdefault(level, self._compute_cell_size(level))
         return MeshPatch(
             id=patch.id,
             level=level,
             position=tuple(position),
-            lower=tuple(lower + index * count * size
-                        for lower, index, count, size in zip(self.lower, position, self.patch_shape, cell_size)),
+            lower=tuple([lower + index * count * size
+                         for lower, index, count, size in zip(self.lower, position, self.patch_shape, cell_size)]),
             cell_size=cell_size,
-            fields={name: np.moveaxis(patch.blocks[1 + index].view("<f8").reshape(self._field_shapes[index], order="F"),
-                                      -1, 0)
+            fields={name: patch.blocks[1 + index].view("<f8").reshape(self._field_shapes[index]).transpose(self._axes)
                     for index, name in self._field_names.items()
                     if 1 + index < len(patch.blocks) and patch.blocks[1 + index].size},
             scalars={name: scalars[index] for index, name in self._scalar_names.items()},
@@ -86,11 +85,16 @@ class MeshLayout:
                        if block < len(patch.blocks) and patch.blocks[block].size},
         )
 
+    def _compute_cell_size(self, level: int) -> tuple[float, ...]:
+        return tuple((upper - lower) / (root_count * cell_count << level * is_refined)
+                     for lower, upper, root_count, cell_count, is_refined
+                     in zip(self.lower, self.upper, self.root_patches, self.patch_shape, self.refined_axes))
+
     def _compute_shape(self, configuration: Mapping[str, str], index: int) -> tuple[int, ...]:
-        """Returns the extents of field `index`, the fastest first."""
+        """Returns the extents of field `index`, the slowest first."""
         face_axis = int(configuration[f"amr.field.{index}.face_axis"])
         extents = (cell_count + (axis == face_axis) for axis, cell_count in enumerate(self.patch_shape))
-        return (*extents, int(configuration[f"amr.field.{index}.component_count"]))
+        return (*extents, int(configuration[f"amr.field.{index}.component_count"]))[::-1]
 
 
 def _create_particle_type(configuration: Mapping[str, str], block: int) -> np.dtype[np.void]:

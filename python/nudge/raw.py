@@ -12,6 +12,8 @@ from nudge.errors import NudgeError
 
 # Larger sizes are read in pieces, so that a damaged size field cannot cause a huge allocation.
 MAX_READ_BYTES = 1 << 24
+# The id and the size of the descriptor.
+PATCH_HEADER = struct.Struct("<QQ")
 
 
 @dataclass(frozen=True, eq=False)
@@ -29,22 +31,35 @@ def read_raw_export(stream: IO[bytes], *, allows_empty: bool = False) -> Iterato
 
     Raises NudgeError if `stream` is truncated, or empty without `allows_empty`, which suits a --box or --level.
     """
-    first_byte = stream.read(1)
-    if not first_byte and not allows_empty:
+    header = stream.read(PATCH_HEADER.size)
+    if not header and not allows_empty:
         raise NudgeError("the raw export is empty, but every step has at least one patch")
-    while first_byte:
-        patch_id, descriptor_size = struct.unpack("<QQ", first_byte + _read_exactly(stream, 15))
-        descriptor_and_count = _read_exactly(stream, descriptor_size + 8)
-        (block_count,) = struct.unpack_from("<Q", descriptor_and_count, descriptor_size)
-        block_sizes = struct.iter_unpack("<Q", _read_exactly(stream, 8 * block_count))
-        blocks = [np.frombuffer(_read_exactly(stream, size), np.uint8) for (size,) in block_sizes]
-        yield Patch(patch_id, bytes(descriptor_and_count[:-8]), blocks)
-        first_byte = stream.read(1)
+    while header:
+        patch_id, descriptor_size = PATCH_HEADER.unpack(_complete_bytes(stream, header, PATCH_HEADER.size))
+        descriptor_and_count = _read_bytes(stream, descriptor_size + 8)
+        block_count = int.from_bytes(descriptor_and_count[-8:], "little")
+        block_sizes = struct.iter_unpack("<Q", _read_bytes(stream, 8 * block_count))
+        yield Patch(patch_id, descriptor_and_count[:-8], [_read_block(stream, size) for (size,) in block_sizes])
+        header = stream.read(PATCH_HEADER.size)
 
 
-def _read_exactly(stream: IO[bytes], size_bytes: int) -> bytearray:
-    data = bytearray(min(size_bytes, MAX_READ_BYTES))
-    del data[stream.readinto(data):]  # type: ignore[attr-defined]
+def _read_bytes(stream: IO[bytes], size_bytes: int) -> bytes:
+    return _complete_bytes(stream, stream.read(min(size_bytes, MAX_READ_BYTES)), size_bytes)
+
+
+def _read_block(stream: IO[bytes], size_bytes: int) -> npt.NDArray[np.uint8]:
+    block = np.empty(min(size_bytes, MAX_READ_BYTES), np.uint8)
+    read_bytes = stream.readinto(block) if size_bytes else 0  # type: ignore[attr-defined]
+    if read_bytes == size_bytes:
+        return block
+    return np.frombuffer(_append_pieces(stream, bytearray(block.data[:read_bytes]), size_bytes), np.uint8)
+
+
+def _complete_bytes(stream: IO[bytes], data: bytes, size_bytes: int) -> bytes:
+    return data if len(data) == size_bytes else bytes(_append_pieces(stream, bytearray(data), size_bytes))
+
+
+def _append_pieces(stream: IO[bytes], data: bytearray, size_bytes: int) -> bytearray:
     while len(data) < size_bytes:
         piece = stream.read(min(size_bytes - len(data), MAX_READ_BYTES))
         if not piece:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
 #include <limits>
 #include <mutex>
 #include <numeric>
@@ -35,7 +36,7 @@ std::vector<ListedRecord> merge_listings(const std::vector<CatalogPointer>& cata
   std::vector<ListedRecord> records;
   for (const CatalogPointer& catalog : catalogs)
     std::ranges::copy(catalog->list_records(), std::back_inserter(records));
-  std::ranges::stable_sort(records, {}, get_listed_patch);
+  if (!std::ranges::is_sorted(records, {}, get_listed_patch)) std::ranges::stable_sort(records, {}, get_listed_patch);
   records.erase(std::ranges::unique(records, {}, get_listed_patch).begin(), records.end());
   return records;
 }
@@ -79,18 +80,19 @@ class HolderSet {
 
 }  // namespace
 
-OfflineStep::OfflineStep(std::vector<CatalogPointer> catalogs) : catalogs_(std::move(catalogs)) {
+OfflineStep::OfflineStep(std::vector<CatalogPointer> catalogs)
+    : catalogs_(std::move(catalogs)), listing_(merge_listings(catalogs_)) {
   for (const CatalogPointer& catalog : catalogs_) {
-    for (const ListedRecord& record : catalog->list_records()) holders_.emplace(record.summary.patch, catalog.get());
+    for (const ListedRecord& record : catalog->list_records())
+      holders_.emplace_back(record.summary.patch, catalog.get());
   }
+  std::ranges::stable_sort(holders_, {}, &Holder::first);
 }
-
-std::vector<ListedRecord> OfflineStep::list_records() const { return merge_listings(catalogs_); }
 
 std::optional<PatchRecord> OfflineStep::read_record(const RecordSummary& summary,
                                                     const std::vector<BlockId>& blocks) const {
-  for (auto [holder, end] = holders_.equal_range(summary.patch); holder != end; ++holder) {
-    std::optional<PatchRecord> record = read_record_blocking(*holder->second, summary.patch, blocks);
+  for (const auto& [patch, catalog] : std::ranges::equal_range(holders_, summary.patch, {}, &Holder::first)) {
+    std::optional<PatchRecord> record = read_record_blocking(*catalog, patch, blocks);
     if (record && record->hash == summary.hash) return record;
   }
   return std::nullopt;
@@ -284,15 +286,22 @@ OfflineStep OfflineReader::open_step(const CommitRecord& commit, const PatchRang
 
 OfflineStep OfflineReader::load_step(Step step, const PatchRange& range) {
   std::vector<CatalogPointer> catalogs;
-  catalogs.reserve(sources_.size());
-  for (const auto& source : sources_) catalogs.push_back(source->load_catalog(step, range));
+  while (catalogs.size() < sources_.size()) {
+    std::vector<std::future<CatalogPointer>> loads;
+    for (std::size_t index = catalogs.size(); index < sources_.size() && loads.size() < thread_count_; ++index) {
+      // A load for which no thread can start runs in this one.
+      const auto policy = loads.empty() ? std::launch::deferred : std::launch::async | std::launch::deferred;
+      loads.push_back(std::async(policy, &Source::load_catalog, sources_[index].get(), step, range));
+    }
+    for (std::future<CatalogPointer>& load : loads) catalogs.push_back(load.get());
+  }
   return OfflineStep(std::move(catalogs));
 }
 
 void OfflineReader::read_step(const CommitRecord& commit, const std::function<void(const PatchRecord&)>& consume_record,
                               const RecordSelection& selection) {
   const OfflineStep step = open_step(commit, kAllPatches);
-  const std::vector<ListedRecord> listing = step.list_records();
+  const std::vector<ListedRecord>& listing = step.list_records();
   check_listing(listing, commit);
 
   std::vector<ListedRecord> selected = listing;

@@ -30,14 +30,17 @@ class OfflineStep {
   explicit OfflineStep(std::vector<CatalogPointer> catalogs);
 
   /// In patch order, each patch once.
-  [[nodiscard]] std::vector<ListedRecord> list_records() const;
+  [[nodiscard]] const std::vector<ListedRecord>& list_records() const { return listing_; }
   /// Nothing if no copy is intact.
   [[nodiscard]] std::optional<PatchRecord> read_record(const RecordSummary& summary,
                                                        const std::vector<BlockId>& blocks = {}) const;
 
  private:
+  using Holder = std::pair<PatchId, const StepCatalog*>;
+
   std::vector<CatalogPointer> catalogs_;
-  std::multimap<PatchId, const StepCatalog*> holders_;
+  std::vector<ListedRecord> listing_;
+  std::vector<Holder> holders_;  ///< By patch, then in the order of the catalogs.
 };
 
 /// Throws Error, naming what is lost, unless `records`, in patch order, are the whole step.

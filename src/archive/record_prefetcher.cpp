@@ -84,7 +84,8 @@ std::optional<PatchRecord> RecordPrefetcher::take_record() {
   const std::lock_guard lock(mutex_);
   ++consumed_count_;
   if (!threads_.empty()) held_bytes_ -= job.size_bytes;
-  window_open_.notify_one();
+  // Waking a thread for every job would take a tenth of the consumer's time. Each thread wakes the next.
+  if (held_bytes_ <= kWindowBytes / 2 || started_count_ < consumed_count_ + 2) window_open_.notify_one();
   return record;
 }
 
