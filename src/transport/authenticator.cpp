@@ -3,19 +3,54 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "base/check.h"
+#include "base/ids.h"
 
 namespace nudge {
 
-// GMAC is GCM with associated data only.
-Authenticator::Authenticator(const std::optional<SessionKey>& key) : context_(nullptr, EVP_CIPHER_CTX_free) {
+namespace {
+
+/// The shortest of several times, since the thread may be preempted.
+Duration measure_tag_time(TagAlgorithm algorithm) {
+  constexpr int kRepetitionCount = 8;
+  const std::vector<std::byte> bytes(32 << 10);
+  Authenticator authenticator(SessionKey{}, algorithm);
+  Duration min_time = Duration::max();
+  for (int repetition = 0; repetition < kRepetitionCount; ++repetition) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    authenticator.add_bytes(bytes);
+    std::ignore = authenticator.finish_tag();
+    min_time = std::min<Duration>(min_time, std::chrono::steady_clock::now() - start_time);
+  }
+  return min_time;
+}
+
+bool is_poly1305_faster() {
+  // OpenSSL lacks it in FIPS mode.
+  EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr);
+  EVP_CIPHER_free(cipher);
+  return cipher != nullptr && measure_tag_time(TagAlgorithm::kPoly1305) < measure_tag_time(TagAlgorithm::kGmac);
+}
+
+}  // namespace
+
+TagAlgorithm find_faster_tag_algorithm() {
+  static const TagAlgorithm algorithm = is_poly1305_faster() ? TagAlgorithm::kPoly1305 : TagAlgorithm::kGmac;
+  return algorithm;
+}
+
+Authenticator::Authenticator(const std::optional<SessionKey>& key, TagAlgorithm algorithm)
+    : context_(nullptr, EVP_CIPHER_CTX_free) {
   if (!key) return;
   context_.reset(EVP_CIPHER_CTX_new());
   NUDGE_CHECK(context_ != nullptr);
   const auto* key_bytes = reinterpret_cast<const unsigned char*>(key->data());
-  NUDGE_CHECK(EVP_EncryptInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, key_bytes, nullptr) == 1);
+  const EVP_CIPHER* cipher = algorithm == TagAlgorithm::kGmac ? EVP_aes_256_gcm() : EVP_chacha20_poly1305();
+  NUDGE_CHECK(EVP_EncryptInit_ex(context_.get(), cipher, nullptr, key_bytes, nullptr) == 1);
   begin_tag();
 }
 

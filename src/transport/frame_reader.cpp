@@ -19,7 +19,16 @@ Buffer allocate_message(const SegmentHeader& segment) {
 
 }  // namespace
 
-FrameReader::FrameReader(const std::optional<SessionKey>& key) : authenticator_(key) { expect_segment_count(); }
+FrameReader::FrameReader(const std::optional<SessionKey>& key, TagAlgorithm algorithm)
+    : authenticator_(key, algorithm) {
+  expect_segment_count();
+}
+
+std::size_t FrameReader::count_awaited_bytes() const {
+  std::size_t size_bytes = destinations_.get_remaining_bytes();
+  for (const PartialMessage& message : partial_messages_) size_bytes += message.buffer.size() - message.received_bytes;
+  return size_bytes;
+}
 
 void FrameReader::commit_input(std::size_t size_bytes) {
   destinations_.consume_bytes(size_bytes);

@@ -15,7 +15,7 @@ namespace nudge {
 /// The methods that take input throw Error if it is invalid, and the reader is then unusable.
 class FrameReader {
  public:
-  explicit FrameReader(const std::optional<SessionKey>& key);
+  explicit FrameReader(const std::optional<SessionKey>& key, TagAlgorithm algorithm = TagAlgorithm::kGmac);
   FrameReader(const FrameReader&) = delete;
   FrameReader& operator=(const FrameReader&) = delete;
 
@@ -23,6 +23,8 @@ class FrameReader {
   void attach_arena(int descriptor) { arena_.attach_arena(descriptor); }
   /// Where the next input bytes belong. Never empty.
   [[nodiscard]] const IovecQueue& get_destinations() const { return destinations_; }
+  /// A lower bound of the input that the messages which have begun still need.
+  [[nodiscard]] std::size_t count_awaited_bytes() const;
   /// The first `size_bytes` bytes of the destinations have been written.
   void commit_input(std::size_t size_bytes);
   /// Copies any amount of input to the destinations.

@@ -9,7 +9,7 @@
 namespace nudge {
 
 Hello create_hello(NodeId node_id) {
-  Hello hello{.node_id = node_id};
+  Hello hello{.node_id = node_id, .tag_algorithm = find_faster_tag_algorithm()};
   NUDGE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(hello.nonce.data()), sizeof(hello.nonce)) == 1);
   return hello;
 }
@@ -36,6 +36,10 @@ SessionSecrets derive_session_secrets(std::string_view secret, const Hello& conn
     return output;
   };
   return {derive_value(1), derive_value(2), derive_value(3), derive_value(4)};
+}
+
+TagAlgorithm select_tag_algorithm(const Hello& own, const Hello& peer) {
+  return own.tag_algorithm == peer.tag_algorithm ? own.tag_algorithm : TagAlgorithm::kGmac;
 }
 
 bool are_proofs_equal(const SecretProof& left, const SecretProof& right) {

@@ -19,8 +19,9 @@ struct Hello {
   std::uint64_t magic = kWireMagic;
   std::uint64_t version = kWireVersion;
   NodeId node_id;
-  std::array<std::byte, 21> nonce{};
-  std::uint8_t is_data_link = 0;  ///< The connector opens a DataLink.
+  std::array<std::byte, 20> nonce{};
+  TagAlgorithm tag_algorithm = TagAlgorithm::kGmac;  ///< The sender's preference.
+  std::uint8_t is_data_link = 0;                     ///< The connector opens a DataLink.
   /// The connector expects no particular node, so whoever listens on the address may have forwarded the connection.
   std::uint8_t is_by_address = 0;
   std::uint8_t refuses_shared_memory = 0;
@@ -42,6 +43,8 @@ struct SessionSecrets {
 [[nodiscard]] std::string find_hello_error(const Hello& hello);
 [[nodiscard]] SessionSecrets derive_session_secrets(std::string_view secret, const Hello& connector,
                                                     const Hello& acceptor);
+/// GMAC, unless both ends prefer Poly1305.
+[[nodiscard]] TagAlgorithm select_tag_algorithm(const Hello& own, const Hello& peer);
 /// In constant time.
 [[nodiscard]] bool are_proofs_equal(const SecretProof& left, const SecretProof& right);
 

@@ -199,8 +199,9 @@ void TcpConnection::open_session() {
     if (is_private_) return std::nullopt;
     return is_of_connector ? secrets_.connector_key : secrets_.acceptor_key;
   };
-  write_authenticator_.emplace(select_key(is_connector_));
-  reader_.emplace(select_key(!is_connector_));
+  const TagAlgorithm algorithm = select_tag_algorithm(own_hello_, peer_hello_);
+  write_authenticator_.emplace(select_key(is_connector_), algorithm);
+  reader_.emplace(select_key(!is_connector_), algorithm);
   state_ = State::kOpen;
   activity_time_ = get_monotonic_time();
   on_open(peer_hello_.node_id);
@@ -232,7 +233,16 @@ void TcpConnection::receive_frames() {
     begin_close();
     finish_close_if_confirmed();
   }
+  if (peer_hello_.is_data_link != 0 && !is_private_) update_receive_threshold();
   wait_for_input();
+}
+
+/// A data link has one lane, so no message can end before the current one.
+void TcpConnection::update_receive_threshold() {
+  const std::size_t awaited_bytes = std::min(reader_->count_awaited_bytes(), kMaxFrameDataBytes);
+  const std::size_t threshold_bytes = awaited_bytes < context_.read_buffer.size() ? 1 : awaited_bytes;
+  if (std::exchange(receive_threshold_bytes_, threshold_bytes) != threshold_bytes)
+    set_receive_threshold(socket_.native_handle(), threshold_bytes);
 }
 
 bool TcpConnection::read_socket() {

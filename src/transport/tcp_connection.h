@@ -107,6 +107,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void wait_for_input();
   void receive_frames();
   [[nodiscard]] bool read_socket();
+  void update_receive_threshold();
   [[nodiscard]] std::size_t get_unsent_bytes() const { return writer_.get_output().get_remaining_bytes(); }
   [[nodiscard]] bool is_close_frame_due() const;
   void write_socket();
@@ -134,6 +135,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   TimePoint page_release_time_;
   std::optional<Authenticator> write_authenticator_;
   std::optional<FrameReader> reader_;
+  std::size_t receive_threshold_bytes_ = 1;
   bool is_write_blocked_ = false;
   std::size_t sent_close_frame_count_ = 0;
   std::atomic<std::uint64_t> framed_bytes_ = 0;

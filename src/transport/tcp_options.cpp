@@ -55,6 +55,10 @@ void configure_tcp_socket(int descriptor) {
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
 }
 
+void set_receive_threshold(int descriptor, std::size_t size_bytes) {
+  set_option(descriptor, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size_bytes));
+}
+
 void configure_unix_socket(int descriptor) { set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes); }
 
 TcpStatus get_tcp_status(int descriptor) {

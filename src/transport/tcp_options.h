@@ -20,6 +20,8 @@ struct TcpStatus {
 
 /// For a connected socket. Sets low latency, a small unsent backlog and keepalive.
 void configure_tcp_socket(int descriptor);
+/// The socket counts as readable only with `size_bytes` of input, or at its end. That saves a wake-up for each packet.
+void set_receive_threshold(int descriptor, std::size_t size_bytes);
 /// Lets the socket hold a whole frame.
 void configure_unix_socket(int descriptor);
 /// All zeros for a Unix socket.

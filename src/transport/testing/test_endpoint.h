@@ -11,6 +11,10 @@
 
 namespace nudge {
 
+inline TcpNetworkOptions create_options(std::uint64_t id, LinkLimits limits = {}) {
+  return {.self = NodeId{id}, .listen_address = "127.0.0.1:0", .secret = "test secret", .limits = limits};
+}
+
 class TestEndpoint final : private NetworkHandler {
  public:
   struct Message {
