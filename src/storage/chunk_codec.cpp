@@ -245,9 +245,13 @@ Buffer compress_chunk(ConstBytes content, const Hash128& hash, const ChunkEncodi
   WorkspaceLease lease;
   CodecWorkspace& workspace = lease.get_workspace();
   const std::span words(workspace.words.data(), count_padded_words(content.size()));
-  std::ranges::fill(words.last(kGroupWordCount), 0);
-  std::memcpy(words.data(), content.data(), content.size());
-  compute_differences(words, layout, encoding.difference_order);
+  const std::byte* padded_content = content.data();
+  if (content.size() != words.size_bytes()) {
+    std::memcpy(workspace.planes.data(), content.data(), content.size());
+    std::memset(&workspace.planes[content.size()], 0, words.size_bytes() - content.size());
+    padded_content = reinterpret_cast<const std::byte*>(workspace.planes.data());
+  }
+  compute_differences(padded_content, words, layout, encoding.difference_order);
 
   FrameHeader header{static_cast<std::uint16_t>(content.size() - 1), encoding.difference_order, 0, layout};
   if (encoding.is_packed) header.difference_order |= kPackedFrameBit;

@@ -1,7 +1,7 @@
 #include "storage/chunk_transform.h"
 
 #include <algorithm>
-#include <array>
+#include <cstring>
 #include <utility>
 
 #include "storage/word_vector.h"
@@ -9,7 +9,9 @@
 namespace nudge {
 namespace {
 
-constexpr std::size_t kAxisCount = 3;
+struct [[gnu::packed, gnu::may_alias]] StoredWord {
+  std::uint64_t word;
+};
 
 /// Subtracts from the word or the vector at `word`, or adds to it, its extrapolation from the `Order` previous layers.
 template <int Order, bool IsInverse, bool IsVector>
@@ -49,13 +51,19 @@ template <int Order>
 /// The inverse at a stride of 1, where each word depends on its neighbor.
 template <int Order>
 [[gnu::always_inline]] inline void accumulate_row(std::span<std::uint64_t> row) {
-  std::uint64_t value = row.front();
-  std::uint64_t slope = 0;
-#pragma GCC unroll 4
-  for (std::uint64_t& word : row.subspan(1)) {
+  // So the first word needs no code of its own, and a row of whole vectors no loop for a remainder.
+  std::uint64_t value = Order == 2 ? row.front() : 0;
+  std::uint64_t slope = -value;
+  const auto restore_word = [&](std::uint64_t & word) __attribute__((always_inline)) {
     slope = Order == 2 ? slope + word : word;
     word = value += slope;
+  };
+  std::uint64_t* word = row.data();
+  for (std::size_t count = row.size() / 8; count > 0; --count) {
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < 8; ++index) restore_word(*word++);
   }
+  for (std::size_t count = row.size() % 8; count > 0; --count) restore_word(*word++);
 }
 
 /// The first layer of `stride` words stays as it is, and the second gets first differences. The words are visited in
@@ -68,38 +76,91 @@ template <int Order, bool IsInverse>
   if constexpr (!IsInverse) {
     subtract_predictions<Order>(third_layer, end, stride);
     subtract_predictions<1>(second_layer, third_layer, stride);
-  } else if (stride == 1) {
-    accumulate_row<Order>(run);
   } else {
     add_predictions<1>(second_layer, third_layer, stride);
     add_predictions<Order>(third_layer, end, stride);
   }
 }
 
-/// No difference crosses the end of an axis, where the values jump.
+/// Calls `visit_run(begin, end)` for the runs of `word_count` words. No difference crosses the end of an axis, where
+/// the values jump.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_runs(std::size_t word_count, std::size_t period, std::size_t first_index,
+                                              const Visitor& visit_run) {
+  std::size_t end = period == 0 ? word_count : period - first_index % period;
+  for (std::size_t begin = 0; begin < word_count; begin = std::exchange(end, end + period))
+    visit_run(begin, std::min(end, word_count));
+}
+
 template <int Order, bool IsInverse>
-[[gnu::always_inline]] inline void transform_axes(std::span<std::uint64_t> words, const ChunkLayout& layout) {
-  const std::array<std::size_t, kAxisCount + 1> strides{1, layout.row_stride, layout.plane_stride, 0};
-#pragma GCC unroll 3
-  for (std::size_t count = 0; count < kAxisCount; ++count) {
-    const std::size_t axis = IsInverse ? kAxisCount - 1 - count : count;
-    if (strides[axis] == 0) continue;
-    const std::size_t period = strides[axis + 1];
-    std::size_t end = period == 0 ? words.size() : period - layout.first_index % period;
-    for (std::size_t begin = 0; begin < words.size(); begin = std::exchange(end, end + period))
-      transform_run<Order, IsInverse>(words.subspan(begin, std::min(end, words.size()) - begin), strides[axis]);
+[[gnu::always_inline]] inline void transform_axis(std::span<std::uint64_t> words, std::size_t stride,
+                                                  std::size_t period, std::size_t first_index) {
+  if (stride == 0) return;
+  visit_runs(
+      words.size(), period, first_index, [&](std::size_t begin, std::size_t end) __attribute__((always_inline)) {
+        transform_run<Order, IsInverse>(words.subspan(begin, end - begin), stride);
+      });
+}
+
+/// Rows are only a few vectors long. So this ignores their ends at first, and then corrects the start of each.
+template <int Order>
+[[gnu::always_inline]] inline void compute_row_differences(const StoredWord* input, std::span<std::uint64_t> output,
+                                                           const ChunkLayout& layout) {
+  const auto load_vector = [input](std::size_t index) __attribute__((always_inline))->const StoredVector& {
+    return *reinterpret_cast<const StoredVector*>(input + index);
+  };
+  const auto compute_word = [&](std::size_t index) __attribute__((always_inline)) {
+    const std::uint64_t difference = input[index].word - input[index - 1].word;
+    output[index] = Order == 2 ? difference - input[index - 1].word + input[index - Order].word : difference;
+  };
+  std::size_t index = Order;
+  for (; index < std::min(kVectorWordCount, output.size()); ++index) compute_word(index);
+#pragma GCC unroll 4
+  for (std::size_t count = (output.size() - std::min(index, output.size())) / kVectorWordCount; count > 0;
+       --count, index += kVectorWordCount) {
+    WordVector differences = load_vector(index).words - load_vector(index - 1).words;
+    if constexpr (Order == 2) differences += load_vector(index - 2).words - load_vector(index - 1).words;
+    reinterpret_cast<StoredVector*>(&output[index])->words = differences;
   }
+  for (; index < output.size(); ++index) compute_word(index);
+  visit_runs(
+      output.size(), layout.row_stride,
+      layout.first_index, [&](std::size_t begin, std::size_t end) __attribute__((always_inline)) {
+        output[begin] = input[begin].word;
+        if (Order == 2 && begin + 1 < end) output[begin + 1] = input[begin + 1].word - input[begin].word;
+      });
+}
+
+template <int Order>
+[[gnu::always_inline]] inline void transform_axes(const StoredWord* input, std::span<std::uint64_t> output,
+                                                  const ChunkLayout& layout) {
+  compute_row_differences<Order>(input, output, layout);
+  transform_axis<Order, false>(output, layout.row_stride, layout.plane_stride, layout.first_index);
+  transform_axis<Order, false>(output, layout.plane_stride, 0, 0);
+}
+
+template <int Order>
+[[gnu::always_inline]] inline void restore_axes(std::span<std::uint64_t> words, const ChunkLayout& layout) {
+  transform_axis<Order, true>(words, layout.plane_stride, 0, 0);
+  transform_axis<Order, true>(words, layout.row_stride, layout.plane_stride, layout.first_index);
+  visit_runs(
+      words.size(), layout.row_stride,
+      layout.first_index, [&](std::size_t begin, std::size_t end) __attribute__((always_inline)) {
+        accumulate_row<Order>(words.subspan(begin, end - begin));
+      });
 }
 
 }  // namespace
 
-NUDGE_AVX2_CLONE void compute_differences(std::span<std::uint64_t> words, const ChunkLayout& layout,
-                                          std::uint8_t order) {
-  if (order > 0) order == 1 ? transform_axes<1, false>(words, layout) : transform_axes<2, false>(words, layout);
+NUDGE_AVX2_CLONE void compute_differences(const std::byte* input, std::span<std::uint64_t> output,
+                                          const ChunkLayout& layout, std::uint8_t order) {
+  const auto* words = reinterpret_cast<const StoredWord*>(input);
+  if (order == 0) std::memcpy(output.data(), input, output.size_bytes());
+  if (order > 0) order == 1 ? transform_axes<1>(words, output, layout) : transform_axes<2>(words, output, layout);
 }
 
 NUDGE_AVX2_CLONE void sum_differences(std::span<std::uint64_t> words, const ChunkLayout& layout, std::uint8_t order) {
-  if (order > 0) order == 1 ? transform_axes<1, true>(words, layout) : transform_axes<2, true>(words, layout);
+  if (order > 0) order == 1 ? restore_axes<1>(words, layout) : restore_axes<2>(words, layout);
 }
 
 }  // namespace nudge

@@ -1,6 +1,7 @@
 // The differences that make a chunk compressible. docs/reference/segment-format.md defines them.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 
@@ -15,8 +16,10 @@ struct ChunkLayout {
   std::uint16_t first_index = 0;  ///< Modulo the larger stride.
 };
 
-/// Replaces `words` by their differences of `order` along each axis. `order` is at most kMaxDifferenceOrder.
-void compute_differences(std::span<std::uint64_t> words, const ChunkLayout& layout, std::uint8_t order);
+/// Writes the differences of `order` along each axis. `input` has as many words as `output`, and does not overlap it.
+/// `order` is at most kMaxDifferenceOrder.
+void compute_differences(const std::byte* input, std::span<std::uint64_t> output, const ChunkLayout& layout,
+                         std::uint8_t order);
 /// The inverse of compute_differences.
 void sum_differences(std::span<std::uint64_t> words, const ChunkLayout& layout, std::uint8_t order);
 

@@ -36,8 +36,8 @@ TEST(ChunkTransform, MatchesTheFormatAndRestoresTheWordsWithAnyLayout) {
     const auto order = static_cast<std::uint8_t>(trial % (kMaxDifferenceOrder + 1));
     Words original(1 + draw_number() % 8192);
     std::ranges::generate(original, std::ref(random));
-    Words words = original;
-    compute_differences(words, layout, order);
+    Words words(original.size());
+    compute_differences(std::as_bytes(std::span(original)).data(), words, layout, order);
     ASSERT_EQ(words, compute_expected_differences(original, layout, order)) << "trial " << trial;
     sum_differences(words, layout, order);
     ASSERT_EQ(words, original) << "trial " << trial;
