@@ -341,9 +341,13 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name, b
   return found->second;
 }
 
+bool DirectoryWriter::is_in_memory() {
+  if (!is_in_memory_) is_in_memory_ = identify_file_system(directory_).is_in_memory;
+  return *is_in_memory_;
+}
+
 MutableBytes DirectoryWriter::get_staging_bytes(bool is_large_direct_write) {
-  if (is_large_direct_write && !is_in_memory_) is_in_memory_ = identify_file_system(directory_).is_in_memory;
-  if (is_large_direct_write && !*is_in_memory_ && staging_.size() < kDeviceStagingBytes) {
+  if (is_large_direct_write && !is_in_memory() && staging_.size() < kDeviceStagingBytes) {
     // A direct write pins each page of its buffer.
     staging_ = Buffer::allocate(kDeviceStagingBytes, kHugePageBytes);
     ::madvise(staging_.get_mutable_bytes().data(), kDeviceStagingBytes, MADV_HUGEPAGE);

@@ -120,6 +120,8 @@ class DirectoryWriter {
   void release_spare_space();
   /// Closes synced files if more than `max_count` are open, and deletes expired spare files.
   void close_idle_files(std::size_t max_count);
+  /// See FileSystemInfo. The first call may block.
+  [[nodiscard]] bool is_in_memory();
 
  private:
   struct OpenFile {
@@ -150,7 +152,7 @@ class DirectoryWriter {
   TimePoint scratch_budget_time_;  ///< When the direct writes so far will be within their share of the time.
   std::uint64_t use_count_ = 0;
   SpareFiles spare_files_;
-  std::optional<bool> is_in_memory_;  ///< From the first large write on.
+  std::optional<bool> is_in_memory_;
   Buffer staging_;
 };
 

@@ -18,6 +18,8 @@ constexpr Duration kMinMemoryReleaseInterval = std::chrono::milliseconds(50);
 /// Limits the releases to 1% of the time on a large heap.
 constexpr int kMemoryReleaseIntervalFactor = 100;
 
+/// A sync in RAM is free. So a large write is answered at once, and is still in the cache after its verification.
+constexpr std::uint64_t kInMemoryRoundTargetBytes = 512 << 10;
 constexpr std::size_t kMaxOpenPrivateFiles = 16;
 constexpr Duration kSharedFileIdleTimeout = std::chrono::milliseconds(500);
 
@@ -57,7 +59,9 @@ DiskThread::DiskThread(EventLoop& loop, const std::filesystem::path& directory, 
       writer_(directory, access),
       statistics_(std::move(statistics)) {
   // The server of a shared directory may hang, which must block only the disk thread.
-  if (access == FileAccess::kPrivate) measure_free_bytes();
+  if (access == FileAccess::kShared) return;
+  measure_free_bytes();
+  if (writer_.is_in_memory()) round_target_bytes_ = kInMemoryRoundTargetBytes;
 }
 
 void DiskThread::submit_operations(std::vector<DiskOperation> operations) {
@@ -121,7 +125,7 @@ DiskThread::Round DiskThread::take_round() {
   state_changed_.wait(guard, [this] { return !queue_.empty() || is_stopping_; });
   progress_time_ = std::chrono::steady_clock::now();
   Round round;
-  for (std::uint64_t size_bytes = 0; !queue_.empty() && size_bytes < kMaxDiskRoundBytes; queue_.pop_front()) {
+  for (std::uint64_t size_bytes = 0; !queue_.empty() && size_bytes < round_target_bytes_; queue_.pop_front()) {
     if (!round.empty() && (queue_.front().kind == Kind::kWrite) != (round.front().kind == Kind::kWrite)) break;
     size_bytes += std::min(queue_.front().size_bytes, kMaxDiskRoundBytes);
     round.push_back(std::move(queue_.front()));

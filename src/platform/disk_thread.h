@@ -85,6 +85,7 @@ class DiskThread final : public Waker {
   DirectoryWriter writer_;
   SequentialReader reader_;
   std::shared_ptr<DiskStatistics> statistics_;
+  std::uint64_t round_target_bytes_ = kMaxDiskRoundBytes;
   std::uint64_t counted_spare_bytes_ = 0;  ///< See DiskStatistics::measure_free_bytes.
   /// When the thread last began a round or completed an operation. TimePoint::max() while it waits for operations.
   std::atomic<TimePoint> progress_time_{TimePoint::max()};

@@ -53,16 +53,18 @@ void StoredByteCost::record_commit(bool was_awaited) {
   // Compression may be what ended the waits, so the weight falls slowly.
   constexpr double kWeightPerWait = 0.25;
   constexpr double kWeightDecay = 0.97;
-  disk_weight_ = was_awaited ? std::min(1.0, disk_weight_ + kWeightPerWait) : kWeightDecay * disk_weight_;
+  wait_weight_ = was_awaited ? std::min(1.0, wait_weight_ + kWeightPerWait) : kWeightDecay * wait_weight_;
 }
 
 double StoredByteCost::estimate_seconds(const LinkEstimate& link, double disk_seconds_per_byte,
                                         std::size_t worker_count) const {
   const auto core_count = static_cast<double>(worker_count);
+  const double link_weight = count_link_threads(worker_count) > 0 ? wait_weight_ : 1;
   // A link sends and receives at the same time.
-  const double copy_seconds = std::max(2 * link.cpu_seconds_per_byte,
-                                       link.bulk_bytes_per_second > 0 ? core_count / link.bulk_bytes_per_second : 0);
-  return (kReplicaCount - 1) * copy_seconds + kReplicaCount * disk_weight_ * core_count * disk_seconds_per_byte;
+  const double copy_seconds =
+      std::max(2 * link.cpu_seconds_per_byte,
+               link.bulk_bytes_per_second > 0 ? link_weight * core_count / link.bulk_bytes_per_second : 0);
+  return (kReplicaCount - 1) * copy_seconds + kReplicaCount * wait_weight_ * core_count * disk_seconds_per_byte;
 }
 
 void RecordCompressor::set_stored_byte_seconds(double seconds) {

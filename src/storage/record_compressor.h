@@ -15,8 +15,8 @@ namespace nudge {
 
 using BlockLayoutFunction = std::function<BlockLayout(BlockId)>;
 
-/// The core time that the 3 copies of one byte cost. A link's time always counts. A disk works beside the computation,
-/// so its time counts only as far as recent commits have held that up.
+/// The core time that the 3 copies of one byte cost. A link's CPU time always counts. A disk and link threads work
+/// beside the computation, so their elapsed time counts only as far as recent commits have held that up.
 class StoredByteCost {
  public:
   /// `was_awaited` if no later step could start without that commit.
@@ -29,7 +29,7 @@ class StoredByteCost {
   }
 
  private:
-  double disk_weight_ = 0;
+  double wait_weight_ = 0;
 };
 
 /// Tries every difference order and codec on a sample of each block's chunks. The other chunks get the order that gains

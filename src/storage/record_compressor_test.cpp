@@ -66,6 +66,15 @@ TEST(StoredByteCost, CountsTheDiskOnlyWhileCommitsAreAwaited) {
   }
 }
 
+TEST(StoredByteCost, CountsTheBandwidthOfLinkThreadsOnlyWhileCommitsAreAwaited) {
+  const LinkEstimate link{.cpu_seconds_per_byte = 1e-9, .bulk_bytes_per_second = 1e8};
+  StoredByteCost cost;
+  EXPECT_NEAR(cost.estimate_seconds(link, 0, 1), 20e-9, 1e-10);
+  EXPECT_NEAR(cost.estimate_seconds(link, 0, 10), 4e-9, 1e-10);
+  for (int commit = 0; commit < 4; ++commit) cost.record_commit(true);
+  EXPECT_NEAR(cost.estimate_seconds(link, 0, 10), 200e-9, 1e-10);
+}
+
 TEST(RecordCompressor, TakesNoDifferencesOfNoise) {
   RecordCompressor compressor([](BlockId) { return BlockLayout{16, 256}; });
   compressor.set_stored_byte_seconds(20e-9);

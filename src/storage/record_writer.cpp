@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Freeing all records of a large step would hold the node lock for milliseconds.
+constexpr std::size_t kFreedRecordsPerTurn = 128;
 constexpr Duration kProgressCheckInterval = 500ms;
 /// The last usable disk of a failure domain counts as unwritable after this multiple of a slow replica's timeout.
 constexpr std::uint32_t kUnresponsiveTimeoutFactor = 15;
@@ -44,7 +46,8 @@ RecordWriter::RecordWriter(StorageContext& context, std::function<void()> on_pro
       on_modified_record_(std::move(on_modified_record)),
       selector_(context, [this] { handle_writable_disk(); }),
       fetcher_(context),
-      progress_timer_(context.platform.clock, [this] { check_progress(); }) {
+      progress_timer_(context.platform.clock, [this] { check_progress(); }),
+      free_timer_(context.platform.clock, [this] { free_durable_records(); }) {
   context.messenger.subscribe<AppendReply>(
       [this](NodeId source, const AppendReply& reply) { handle_reply(source, reply); });
 }
@@ -79,7 +82,13 @@ void RecordWriter::handle_writable_disk() {
 void RecordWriter::on_commit() {
   selector_.on_commit();
   stall_backoff_ = {};
-  groups_.erase(groups_.begin(), groups_.upper_bound(context_.durable_step));
+  while (!groups_.empty() && groups_.begin()->first <= context_.durable_step) {
+    durable_step_block_bytes_ = sum_oldest_step(&RecordGroup::block_bytes);
+    const auto end = groups_.upper_bound(groups_.begin()->first);
+    for (auto entry = groups_.begin(); entry != end; entry = groups_.erase(entry))
+      durable_records_.push_back(std::move(entry->second.records));
+  }
+  free_durable_records();
   checkpoint_segments_.erase(checkpoint_segments_.begin(), checkpoint_segments_.upper_bound(context_.durable_step));
   held_bytes_ = 0;
   for (const auto& [step, group] : groups_) held_bytes_ += group.data_bytes;
@@ -94,6 +103,13 @@ void RecordWriter::on_commit() {
   std::erase_if(segments_, [&](const auto& entry) {
     return entry.second->get_last_step() < context_.durable_step && !is_open(entry.second);
   });
+}
+
+void RecordWriter::free_durable_records() {
+  for (std::size_t record_count = 0; !durable_records_.empty(); durable_records_.pop_back()) {
+    if (record_count >= kFreedRecordsPerTurn) return free_timer_.start_unless_pending(Duration::zero());
+    record_count += durable_records_.back().size();
+  }
 }
 
 bool RecordWriter::is_open(const SegmentPointer& segment) const {
@@ -143,12 +159,17 @@ std::optional<std::uint32_t> RecordWriter::count_synced_domains(Step step) const
   return domain_count;
 }
 
+std::uint64_t RecordWriter::sum_oldest_step(std::uint64_t RecordGroup::*size_member) const {
+  std::uint64_t size_bytes = 0;
+  for (auto entry = groups_.begin(); entry != groups_.end() && entry->first == groups_.begin()->first; ++entry)
+    size_bytes += entry->second.*size_member;
+  return size_bytes;
+}
+
 bool RecordWriter::is_congested() const {
   const WriteLimits limits = context_.get_write_limits();
-  std::uint64_t oldest_step_bytes = 0;
-  for (auto entry = groups_.begin(); entry != groups_.end() && entry->first == groups_.begin()->first; ++entry) {
-    oldest_step_bytes += limits.holds_uncompressed_size ? entry->second.block_bytes : entry->second.data_bytes;
-  }
+  const std::uint64_t oldest_step_bytes =
+      sum_oldest_step(limits.holds_uncompressed_size ? &RecordGroup::block_bytes : &RecordGroup::data_bytes);
   return held_bytes_ > std::min(oldest_step_bytes + limits.extra_held_bytes, limits.max_held_bytes);
 }
 
@@ -173,8 +194,11 @@ void RecordWriter::send_flushed_groups() {
 }
 
 void RecordWriter::send_appended_batches() {
+  const std::uint64_t step_bytes = std::max(durable_step_block_bytes_, sum_oldest_step(&RecordGroup::block_bytes));
+  const std::uint64_t window_bytes = std::min(step_bytes / 2, context_.get_write_limits().pipelined_window_bytes);
   std::uint64_t in_flight_bytes = 0;
-  for (const auto& [sequence, segment] : segments_) in_flight_bytes += segment->send_batches(in_flight_bytes);
+  for (const auto& [sequence, segment] : segments_)
+    in_flight_bytes += segment->send_batches(window_bytes, in_flight_bytes);
 }
 
 void RecordWriter::append_flushed_groups() {

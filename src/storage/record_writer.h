@@ -46,6 +46,9 @@ class RecordWriter {
     [[nodiscard]] bool is_synced() const { return segment && segment->get_synced_offset() >= end_offset; }
   };
 
+  /// Over the groups of the oldest step.
+  [[nodiscard]] std::uint64_t sum_oldest_step(std::uint64_t RecordGroup::*size_member) const;
+  void free_durable_records();
   void send_flushed_groups();
   void append_flushed_groups();
   /// The segments share one window, in which the older ones come first.
@@ -84,6 +87,8 @@ class RecordWriter {
   ChunkFetcher fetcher_;
   std::multimap<Step, RecordGroup> groups_;  ///< Only the last group of a step can be unflushed.
   std::uint64_t held_bytes_ = 0;             ///< The data_bytes of all groups.
+  std::uint64_t durable_step_block_bytes_ = 0;
+  std::vector<std::vector<PatchRecord>> durable_records_;  ///< Until free_durable_records reaches them.
   /// By sequence: the open segments, and those with the last committed step or a later one.
   std::map<std::uint64_t, SegmentPointer> segments_;
   /// The steps that --keep-every selects get their own segments, so that no segment ever needs compaction.
@@ -103,6 +108,7 @@ class RecordWriter {
   TimePoint stall_replacement_time_;
   std::string pause_reason_;
   Timer progress_timer_;
+  Timer free_timer_;
 };
 
 }  // namespace nudge

@@ -72,11 +72,10 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
   if (first_records_end_offset_ == 0) first_records_end_offset_ = encoder_.get_end_offset();
 }
 
-std::uint64_t ReplicatedSegment::send_batches(std::uint64_t used_window_bytes) {
+std::uint64_t ReplicatedSegment::send_batches(std::uint64_t min_window_bytes, std::uint64_t used_window_bytes) {
   const std::uint64_t previous_offset = sent_offset_;
   const std::uint64_t window_bytes =
-      std::max(std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes),
-               std::min(max_step_bytes_ / 2, context_.get_write_limits().pipelined_window_bytes));
+      std::max(std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes), min_window_bytes);
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
     const bool has_bytes_in_flight = used_window_bytes > 0 || sent_offset_ > synced_offset_;

@@ -18,8 +18,9 @@ class ReplicatedSegment {
   /// See SegmentEncoder::encode_records.
   void append_records(const std::vector<PatchRecord>& records);
   /// Sends appended batches as far as the window allows, in few messages, so that the replicas need few syncs.
-  /// `used_window_bytes` are in flight for other segments. Returns the bytes in flight for this one.
-  [[nodiscard]] std::uint64_t send_batches(std::uint64_t used_window_bytes);
+  /// The window has at least `min_window_bytes`, of which other segments use `used_window_bytes`. Returns the bytes in
+  /// flight for this one.
+  [[nodiscard]] std::uint64_t send_batches(std::uint64_t min_window_bytes, std::uint64_t used_window_bytes);
   void acknowledge_batches(NodeId replica, std::uint64_t end_offset, std::uint64_t free_bytes);
   /// Until `replica` acknowledges a batch.
   void mark_stalled(NodeId replica) { stalled_replicas_.insert(replica); }

@@ -19,7 +19,7 @@ struct WriteLimits {
   std::uint64_t extra_held_bytes;
   /// A batch of smaller pieces is copied once, under the node lock, instead of passing them through 2 links and a disk.
   std::uint64_t min_mean_piece_bytes;
-  /// A segment may have half of a step unacknowledged, if that is within this size.
+  /// A writer may have half of a step's uncompressed size unacknowledged, if that is within this size.
   std::uint64_t pipelined_window_bytes;
 };
 
@@ -38,7 +38,7 @@ struct WriteLimits {
           .max_held_bytes = 256 * worker_count * kMebibyte,
           .extra_held_bytes = 12 * kMebibyte - excess_worker_bytes,
           .min_mean_piece_bytes = is_pipelined ? 2048U : 16384U,
-          .pipelined_window_bytes = std::min<std::uint64_t>(3 * worker_count / 2, 48) * kMebibyte};
+          .pipelined_window_bytes = std::min<std::uint64_t>(is_pipelined ? 2 * worker_count : 0, 64) * kMebibyte};
 }
 
 }  // namespace nudge
