@@ -3,6 +3,14 @@
 #include <ranges>
 
 namespace nudge {
+namespace {
+
+/// A job for each small patch would keep only 2 workers busy.
+constexpr std::size_t kMaxBatchPatchCount = 32;
+/// A batch ends at this size, because the memory budget counts a patch only after its job.
+constexpr std::uint64_t kMaxBatchBytes = 512 << 10;
+
+}  // namespace
 
 void InitialPatches::create_patches(const std::vector<std::uint64_t>& indices, std::uint64_t spare_bytes,
                                     ResultCallback on_result) {
@@ -30,19 +38,37 @@ std::optional<PatchState> InitialPatches::take_patch(std::uint64_t index) {
 
 void InitialPatches::start_jobs() {
   const std::size_t worker_count = context_.platform.executor.get_worker_count();
-  for (; running_count_ < worker_count && !queued_indices_.empty(); queued_indices_.pop_back()) {
-    ++running_count_;
-    const std::uint64_t index = queued_indices_.back();
-    const auto patch = std::make_shared<PatchState>();
-    dispatcher_.submit_job({[this, patch, index] { *patch = PatchState::create_initial(context_.application, index); },
-                            [this, patch, index, generation = generation_] {
-                              if (generation != generation_) return;
-                              --running_count_;
-                              add_patch(index, std::move(*patch));
-                              start_jobs();
+  for (; running_count_ < worker_count && !queued_indices_.empty(); ++running_count_) {
+    const auto batch = std::make_shared<Batch>();
+    // The batches shrink towards the end, so that the workers finish together.
+    const std::size_t patch_count =
+        std::clamp<std::size_t>(queued_indices_.size() / worker_count, 1, kMaxBatchPatchCount);
+    batch->indices.assign(queued_indices_.rbegin(),
+                          queued_indices_.rbegin() + static_cast<std::ptrdiff_t>(patch_count));
+    queued_indices_.resize(queued_indices_.size() - patch_count);
+    dispatcher_.submit_job({[this, batch] { create_batch(*batch); },
+                            [this, batch, generation = generation_] {
+                              if (generation == generation_) finish_batch(*batch);
                             }});
   }
   if (running_count_ == 0) std::exchange(on_result_, {})(std::exchange(report_, {}));
+}
+
+void InitialPatches::create_batch(Batch& batch) const {
+  std::uint64_t size_bytes = 0;
+  for (const std::uint64_t index : batch.indices) {
+    if (size_bytes >= kMaxBatchBytes) return;
+    size_bytes += batch.patches.emplace_back(PatchState::create_initial(context_.application, index)).get_size_bytes();
+  }
+}
+
+void InitialPatches::finish_batch(Batch& batch) {
+  --running_count_;
+  for (std::size_t position = 0; position < batch.patches.size(); ++position)
+    add_patch(batch.indices[position], std::move(batch.patches[position]));
+  queued_indices_.insert(queued_indices_.end(), batch.indices.rbegin(),
+                         batch.indices.rend() - std::ssize(batch.patches));
+  start_jobs();
 }
 
 void InitialPatches::add_patch(std::uint64_t index, PatchState patch) {

@@ -26,13 +26,22 @@ class InitialPatches {
   void clear() { patches_.clear(); }
 
  private:
+  /// The work of one job.
+  struct Batch {
+    std::vector<std::uint64_t> indices;
+    std::vector<PatchState> patches;  ///< For the first of `indices`.
+  };
+
   void start_jobs();
+  /// Without the node lock.
+  void create_batch(Batch& batch) const;
+  void finish_batch(Batch& batch);
   void add_patch(std::uint64_t index, PatchState patch);
 
   const EngineContext& context_;
   Dispatcher& dispatcher_;
   std::map<std::uint64_t, PatchState> patches_;  ///< By index.
-  std::vector<std::uint64_t> queued_indices_;    ///< Descending.
+  std::vector<std::uint64_t> queued_indices_;    ///< The next one is last.
   std::size_t running_count_ = 0;
   std::uint64_t generation_ = 0;  ///< Changes with cancel_creation, which invalidates the running jobs.
   BudgetReport report_;
