@@ -97,4 +97,4 @@ The final commit counts in advance: without that, heat with every 100th step com
 ## The archive
 
 It is written rarely and kept for long, so a byte is worth more there than on a fast link. Frames are copied as they are, which also saves their decompression. Other chunks
-are compressed under the node lock, 2 MiB at a time. Compressing kept steps in the workers was rejected, because the step at which a run stops is not known in advance.
+are compressed under the node lock, which is released after each 128 KiB (at first 2 MiB, or 3 to 5 ms). A worker could be in a task for hours, so it cannot do that. Compressing kept steps in the workers was rejected, because the step at which a run stops is not known in advance.

@@ -10,6 +10,8 @@ namespace nudge {
 namespace {
 
 constexpr double kPartReadBytesPerSecond = 128 << 20;
+/// Zstandard takes about 0.3 ms for this size.
+constexpr std::uint64_t kCompressionSliceBytes = 128 << 10;
 
 Duration compute_transfer_delay(const PartTransfer& transfer, std::uint64_t size_bytes, double bytes_per_second) {
   return from_seconds(transfer.is_rate_limited() ? static_cast<double>(size_bytes) / bytes_per_second : 0);
@@ -39,14 +41,24 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
       size_bytes += listing_[next_index_].size_bytes;
     }
     catalog_->read_records(patches, [self = shared_from_this(), size_bytes](std::vector<PatchRecord> records) {
-      self->write_records(std::move(records), size_bytes);
+      self->records_ = std::move(records);
+      self->compress_records(0, size_bytes);
     });
   }
 
  private:
-  void write_records(std::vector<PatchRecord> records, std::uint64_t size_bytes) {
-    for (PatchRecord& record : records) {
-      compressor_.compress_record(record);
+  /// Releases the node lock after each slice of records_.
+  void compress_records(std::size_t index, std::uint64_t size_bytes) {
+    for (std::uint64_t slice_bytes = 0; index < records_.size() && slice_bytes < kCompressionSliceBytes; ++index) {
+      for (const Chunk& chunk : records_[index].chunks) slice_bytes += chunk.is_compressed ? 0 : chunk.data.size();
+      compressor_.compress_record(records_[index]);
+    }
+    if (index == records_.size()) return write_records(std::exchange(records_, {}), size_bytes);
+    transfer_.clock.start_timer({}, [=, self = shared_from_this()] { self->compress_records(index, size_bytes); });
+  }
+
+  void write_records(const std::vector<PatchRecord>& records, std::uint64_t size_bytes) {
+    for (const PatchRecord& record : records) {
       if (tally_.record_count == 0) part_.patches.first = record.patch;
       part_.patches.last = record.patch;
       tally_.add_record(summarize_record(record));
@@ -91,6 +103,7 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   SegmentEncoder encoder_;
   ArchivePart part_;
   std::size_t next_index_ = 0;
+  std::vector<PatchRecord> records_;  ///< From their read until their write.
   RecordTally tally_;
   std::string error_;
 };
