@@ -91,7 +91,7 @@ failing and hung disks and mounts, empty and restored disks, additions, drains, 
 | A Krylov solve that wall values drive failed the run. Laplace's equation failed in step 2, because its tolerance was relative to a first residual that was already near rounding. | A comparison with the elliptic solve | Fixed. |
 | The check for unwritten values read cells that another interior task was writing. | The 5 failures under ThreadSanitizer | Fixed in `65877e81`. |
 | A test's limit grew by a third, when it began to measure bytes instead of base64 characters. | Reading the changed tests | Restored. |
-| A node whose own disk fails during a stop exits with 1 instead of 75, and says that the archive lacks steps. The other nodes had archived the last acknowledged one. | History seed 71067 | Open. Nothing is lost, and the node cannot know more. |
+| A node whose own disk fails during a stop exits with 1 instead of 75, and says that the archive lacks steps. The other nodes had archived the last acknowledged one. | History seed 71067 | Fixed: a node that cannot read its own run warns, and exits with 75. A disk that fails later, while the node archives, can still give 1. |
 | After a freeze of 10 s in 30 s, the dashboard's chart shows about 15% of recovery and its legend 11.5%. | By hand | Open. The lost time and the other figures were right. |
 
 Two suspicions were wrong. NetCDF exports seemed to differ from an independent resampling, whose axes were transposed.

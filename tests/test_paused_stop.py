@@ -10,9 +10,25 @@ import pytest
 from blocked_syncs import install_sync_blocker
 from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster,
                              ProcessGroup, get_status, run_nudge, wait_until)
+from test_archive_faults import preload_library
 from test_archive_retries import block_file_creation
 from test_damaged_storage import check_export
 from test_run_key import NodeLauncher, kill_nodes
+
+FAILING_OPEN_SOURCE = """
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+/* While the file FAILURE_MARKER exists, no file of node n01 opens. */
+int open(const char* path, int flags, ...) {
+  if (!strstr(path, "/data/n01/") || access(getenv("FAILURE_MARKER"), F_OK) != 0)
+    return openat(AT_FDCWD, path, flags, 0600);
+  errno = EIO;
+  return -1;
+}
+"""
 
 
 @pytest.mark.parametrize(("victim", "has_archive"), [("coordinator", False), ("follower", False), ("follower", True)])
@@ -73,6 +89,24 @@ def test_stopped_nodes_archive_a_consumer_that_the_root_could_not(processes: Pro
     for node in nodes:
         node.wait_for_exit(EXIT_RESUMABLE)
     assert "reader" in get_status("--archive", tmp_path / "archive")["consumers"]
+
+
+def test_node_with_an_unreadable_disk_leaves_the_archive_to_the_others(processes: ProcessGroup, tmp_path: Path,
+                                                                       monkeypatch: pytest.MonkeyPatch) -> None:
+    preload_library(FAILING_OPEN_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAILURE_MARKER", str(tmp_path / "marker"))
+    launcher = NodeLauncher(processes, tmp_path)
+    first, unreadable, intact = start_archiving_nodes(launcher)
+    kill_nodes([first])
+    wait_for_pause(launcher)
+    (tmp_path / "marker").touch()
+    for node in (unreadable, intact):
+        node.process.send_signal(signal.SIGUSR1)
+    for node in (unreadable, intact):
+        node.wait_for_exit(EXIT_RESUMABLE)
+    assert "leaves the archive to the others" in unreadable.read_stderr()
+    check_export(get_status("--data-dir", tmp_path / "data" / "n02")["committed_step"], tmp_path, "--archive",
+                 tmp_path / "archive")
 
 
 def test_resume_keeps_the_step_that_only_other_nodes_than_the_first_have_marked(processes: ProcessGroup,

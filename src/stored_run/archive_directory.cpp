@@ -168,6 +168,14 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
   result.get();
 }
 
+bool check_node_is_readable(const std::filesystem::path& data_directory) try {
+  std::ignore = StoredCluster({data_directory}).has_run();
+  return true;
+} catch (const Error& error) {
+  print_to_stderr("{}this node leaves the archive to the others: {}\n", kWarningPrefix, error.what());
+  return false;
+}
+
 std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
                                                  const std::filesystem::path& data_directory, TimePoint deadline) {
   if (archive_directory.empty()) return std::nullopt;

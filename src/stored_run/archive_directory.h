@@ -36,5 +36,7 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
 [[nodiscard]] std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
                                                                const std::filesystem::path& data_directory,
                                                                TimePoint deadline);
+/// Returns false, with a warning, if a node whose disk has failed cannot call contribute_to_archive.
+[[nodiscard]] bool check_node_is_readable(const std::filesystem::path& data_directory);
 
 }  // namespace nudge

@@ -341,7 +341,11 @@ ExitCode end_process(const NodeConfig& config, ProcessState& state, const HostOu
   if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
     const TimePoint deadline = compute_retry_deadline(find_wall_deadline(state.start_time, config.process.wall_time_s),
                                                       outcome.exit_code == ExitCode::kResumable);
-    archive_failure = contribute_to_archive(config.run.archive_directory, config.data_directory, deadline);
+    // A resume finds out what the archive lacks, so a stop does not fail for this node's disk.
+    if (outcome.exit_code != ExitCode::kResumable || config.run.archive_directory.empty() ||
+        check_node_is_readable(config.data_directory)) {
+      archive_failure = contribute_to_archive(config.run.archive_directory, config.data_directory, deadline);
+    }
   }
   if (is_slurm_task()) report_job_end(config, state);
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
