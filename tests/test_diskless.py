@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, SMALL_WORKLOAD, LocalCluster, ProcessGroup,
-                             compute_reference, export_reference, export_step, get_status, run_nudge, wait_until)
+                             compute_reference, export_reference, export_step, get_status, run_nudge, run_program,
+                             wait_until)
 
 
 @pytest.fixture
@@ -104,3 +105,14 @@ def test_nothing_spills_to_a_directory_in_ram(processes: ProcessGroup, memory_di
     wait_until(has_ended, "the run has ended")
     run.wait_for_exit()
     assert json.loads((tmp_path / "report.json").read_text())["steps_committed"] == 2
+
+
+@pytest.mark.memory_bound
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint follows from the retained bytes")
+def test_memory_bound_holds_with_rare_commits_in_ram(memory_directory: Path, tmp_path: Path) -> None:
+    """The patches have almost no state, and send 250 MiB of messages in 100 steps."""
+    path = tmp_path / "input.txt"
+    path.write_text("step_count 100\nround_count 40\nmessage_bytes 65536\n")
+    run_program("chain_application", "run", path, "--scale", 1, "--nodes", 3, "--commit-interval", 256, "--policy",
+                "none", "--data-dir", memory_directory / "data", "--report", tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 150 << 20
