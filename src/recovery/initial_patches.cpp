@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxBatchPatchCount = 32;
 /// A batch ends at this size, because the memory budget counts a patch only after its job.
 constexpr std::uint64_t kMaxBatchBytes = 512 << 10;
+/// Only batches that end sooner grow, because a new epoch cannot cancel a job.
+constexpr Duration kMaxBatchTime = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -39,10 +41,10 @@ std::optional<PatchState> InitialPatches::take_patch(std::uint64_t index) {
 void InitialPatches::start_jobs() {
   const std::size_t worker_count = context_.platform.executor.get_worker_count();
   for (; running_count_ < worker_count && !queued_indices_.empty(); ++running_count_) {
-    const auto batch = std::make_shared<Batch>();
+    const auto batch = std::make_shared<Batch>(Batch{context_.platform.clock.get_time()});
     // The batches shrink towards the end, so that the workers finish together.
     const std::size_t patch_count =
-        std::clamp<std::size_t>(queued_indices_.size() / worker_count, 1, kMaxBatchPatchCount);
+        std::clamp<std::size_t>(queued_indices_.size() / worker_count, 1, max_batch_patch_count_);
     batch->indices.assign(queued_indices_.rbegin(),
                           queued_indices_.rbegin() + static_cast<std::ptrdiff_t>(patch_count));
     queued_indices_.resize(queued_indices_.size() - patch_count);
@@ -64,6 +66,8 @@ void InitialPatches::create_batch(Batch& batch) const {
 
 void InitialPatches::finish_batch(Batch& batch) {
   --running_count_;
+  const bool is_short = context_.platform.clock.get_time() - batch.start_time < kMaxBatchTime;
+  max_batch_patch_count_ = is_short ? std::min(2 * batch.patches.size(), kMaxBatchPatchCount) : 1;
   for (std::size_t position = 0; position < batch.patches.size(); ++position)
     add_patch(batch.indices[position], std::move(batch.patches[position]));
   queued_indices_.insert(queued_indices_.end(), batch.indices.rbegin(),

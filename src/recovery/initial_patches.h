@@ -28,6 +28,7 @@ class InitialPatches {
  private:
   /// The work of one job.
   struct Batch {
+    TimePoint start_time;
     std::vector<std::uint64_t> indices;
     std::vector<PatchState> patches;  ///< For the first of `indices`.
   };
@@ -43,6 +44,7 @@ class InitialPatches {
   std::map<std::uint64_t, PatchState> patches_;  ///< By index.
   std::vector<std::uint64_t> queued_indices_;    ///< The next one is last.
   std::size_t running_count_ = 0;
+  std::size_t max_batch_patch_count_ = 1;
   std::uint64_t generation_ = 0;  ///< Changes with cancel_creation, which invalidates the running jobs.
   BudgetReport report_;
   ResultCallback on_result_;
