@@ -103,12 +103,8 @@ def test_memory_bound_holds_with_millions_of_early_messages(processes: ProcessGr
         page_counts = [int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1]) for node in nodes]
         return max(page_counts) * os.sysconf("SC_PAGE_SIZE") > BASE_BOUND_BYTES
 
-    def have_both_ends_spilled() -> bool:
-        return len({path.parent for path in directory.glob("*/messages-500.*")}) == 2
-
-    run.wait_for_output(lambda: exceeds_bound() or have_both_ends_spilled(), "both ends have spilled 500 files")
-    assert not exceeds_bound()
-    assert have_both_ends_spilled()
+    run.wait_for_output(lambda: exceeds_bound() or any(directory.glob("*/messages-500.*")), "500 files are spilled")
+    assert any(directory.glob("*/messages-500.*")) and not exceeds_bound()
 
 
 @pytest.mark.parametrize("parameters", [

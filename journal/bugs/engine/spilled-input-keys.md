@@ -23,9 +23,9 @@ are not involved, since a stage of this chain has one port. Two margins were sma
 | | before | after |
 |---|---|---|
 | time to 500 files, against a timeout of 180 s | 190 files in 60 s at a load of 120. Beside the new build: 218 in 40 s | 23 s |
-| the recipient's peak while every 40th write stalls for 1.5 s, against 100 MiB | 79 MiB | 58 MiB, and 67 for the sender |
+| peaks of sender and recipient while every 40th write stalls for 1.5 s, against 100 MiB | 79 and 70 MiB at 400 files | 58 and 67 MiB at 500 |
 
 Each of the 3 million rounds was a network message, because one interrupted task among 500,000 kept the sender out of the inline path. The send window counted 80 bytes for a message that takes
-240 in the backlog. Both are fixed. Half of the gain in time was no gain: the sender now fills its files twice as fast as the recipient. So the test waits for 500 files at both ends.
+240 in the backlog. Both are fixed. The sender now retains its messages encoded, in half as many files, so the 500th file is the recipient's.
 
 **Tests.** `test_memory_bound_holds_with_millions_of_early_messages`, which was expected to fail, and `PackedMap.MatchesStdMapUnderRandomOperations`.
