@@ -28,6 +28,11 @@ double get_sheath_current(const InputView& u, const InputView& phi, const Index&
 
 double get_pressure(const InputView& u, const Index& cell) { return u(cell, kDensity) * u(cell, kTemperature); }
 
+/// The cells or faces with index `row` along y.
+Box get_row_box(const PatchGeometry& geometry, int row) {
+  return {{0, row, 0}, {geometry.patch_shape[0], row + 1, geometry.patch_shape[2]}};
+}
+
 /// The stencils around the lower face of the cell `upper`.
 struct Face {
   Face(const Index& index, int face_axis) : upper(index), lower(shift_index(index, face_axis, -1)), axis(face_axis) {}
@@ -191,17 +196,11 @@ struct Model {
     region.contribute(dt, settings.schedule.limit_dt(region.get_scalar(time), stable_dt));
   }
 
-  /// True for the faces along y that have a twist-shift.
-  [[nodiscard]] bool is_on_branch_cut(const PatchGeometry& geometry, const Index& face) const {
-    const double y = geometry.lower[1] + face[1] * geometry.cell_size[1];
+  /// True if the faces with index `row` along y have a twist-shift.
+  [[nodiscard]] bool is_on_branch_cut(const PatchGeometry& geometry, int row) const {
+    const double y = geometry.lower[1] + row * geometry.cell_size[1];
     return settings.grid.get_separatrix_distance(geometry.get_cell_center({})) < 0 &&
            std::abs(std::min(y, 1 - y) - settings.grid.leg_fraction) < 0.5 * geometry.cell_size[1];
-  }
-
-  /// The Spitzer heat flux per unit of dT/dy.
-  [[nodiscard]] double get_conductivity(const InputView& t, const InputView& g, const Face& face) const {
-    const double mean = face.get_mean(t);
-    return settings.conductivity * mean * mean * get_sound_speed(mean) / face.get_mean(g, kLength);
   }
 
   template <int Axis>
@@ -211,9 +210,11 @@ struct Model {
     const double gradient = settings.background_gradient;
     const double normal_speed = settings.diffusivity / geometry.cell_size[Axis],
                  cross_speed = 0.25 * settings.diffusivity / geometry.cell_size[2 - Axis];
+    const double first_tilt = settings.grid.get_tilt(geometry.get_cell_center({})[1]),
+                 tilt_step = settings.grid.get_tilt(geometry.get_cell_center({0, 1, 0})[1]) - first_tilt;
     region.for_each_face(Axis, [&](const Index& index) {
       const Face face(index, Axis);
-      const double tilt = settings.grid.get_tilt(geometry.get_cell_center(index)[1]);
+      const double tilt = first_tilt + index[1] * tilt_step;
       const double drift = get_drift(phi, g, geometry, face), length = face.get_mean(g, kLength);
       // The weights of third-order upwinding and of diffusion, which all components share.
       const double outer_weight = drift * (1.0 / 12), dissipation = std::abs(outer_weight);
@@ -281,11 +282,10 @@ struct Model {
         nudge::Sum{}, [&](const Index& cell) { return g(cell, kLength) * sources.get_value(cell, kDensity); });
     for (const int row : {0, geometry.patch_shape[1] - 1}) {
       if (const double y = geometry.get_cell_center({0, row, 0})[1]; y > dy && y < 1 - dy) continue;
-      Box{{0, row, 0}, {geometry.patch_shape[0], row + 1, geometry.patch_shape[2]}}.for_each_index(
-          [&](const Index& cell) {
-            particle_rate -=
-                (u(cell, kDensity) * get_sound_speed(u(cell, kTemperature)) - get_sheath_current(u, phi, cell)) / dy;
-          });
+      get_row_box(geometry, row).for_each_index([&](const Index& cell) {
+        particle_rate -=
+            (u(cell, kDensity) * get_sound_speed(u(cell, kTemperature)) - get_sheath_current(u, phi, cell)) / dy;
+      });
     }
     region.contribute(particles_added, kStageShares[stage] * step_length * particle_rate * geometry.get_cell_volume());
   }
@@ -304,15 +304,24 @@ struct Model {
     const PatchGeometry geometry = region.get_geometry();
     const double dy = geometry.cell_size[1], step_length = region.get_reduction(dt);
     region.for_each_independent_cell([&](const Index& cell) { cells(cell) = g(cell, kLength) * t(cell); });
+    // The Spitzer heat flux per unit of dT/dy.
+    const auto get_conductivity = [&, factor = settings.conductivity](const Face& face) {
+      const double mean = face.get_mean(t);
+      return factor * mean * mean * get_sound_speed(mean) / face.get_mean(g, kLength);
+    };
     region.for_each_face(kParallelAxis, [&](const Index& index) {
-      const Face face(index, kParallelAxis);
-      const double conductivity = get_conductivity(t, g, face);
-      const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
-      const double explicit_flux = -std::min(conductivity / dy, max_speed) * face.get_difference(t, 0);
-      const bool is_explicit = is_on_branch_cut(geometry, index);
-      faces(index, kExplicitFlux) = is_explicit ? explicit_flux : 0;
-      faces(index, kImplicitConductance) = is_explicit ? 0 : step_length * conductivity;
+      faces(index, kExplicitFlux) = 0;
+      faces(index, kImplicitConductance) = step_length * get_conductivity(Face(index, kParallelAxis));
     });
+    for (const int row : {0, geometry.patch_shape[1]}) {
+      if (!is_on_branch_cut(geometry, row)) continue;
+      get_row_box(geometry, row).for_each_index([&](const Index& index) {
+        const Face face(index, kParallelAxis);
+        const double max_speed = 0.5 * face.get_mean(g, kLength) * dy / step_length;
+        faces(index, kExplicitFlux) = -std::min(get_conductivity(face) / dy, max_speed) * face.get_difference(t, 0);
+        faces(index, kImplicitConductance) = 0;
+      });
+    }
   }
 
   void copy_branch_cut_flux(Region& region, int axis, const OutputView& flux) const {

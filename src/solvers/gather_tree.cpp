@@ -151,23 +151,33 @@ std::vector<GatheredRecord> GatherTree::receive_records(const TaskContext& task)
 
 void GatherTree::send_replies(TaskContext& task, std::span<const GatheredRecord> records, const ArrayPacker& common,
                               std::span<const std::vector<double>> arrays) const {
-  ArrayPacker message;
-  std::size_t word_count = arrays.size();
-  for (const std::span<const double> values : arrays) word_count += values.size() / records.size();
-  std::size_t index = 0;
-  // The root's own reply, and then each child's subtree.
-  for (std::size_t receiver = 0; receiver <= children_.size(); ++receiver) {
-    message.clear();
-    message.append_array(common.get_bytes());
-    for (std::size_t end = index + 1; index < end && !arrays.empty(); ++index) {
-      append_header(message, records[index].patch, records[index].child_count, word_count);
-      for (const std::span<const double> values : arrays) {
-        const std::size_t part_size = values.size() / records.size();
-        message.append_array(values.subspan(index * part_size, part_size));
+  ArrayPacker start;
+  start.append_array(common.get_bytes());
+  std::vector<std::uint64_t> part_sizes;
+  std::uint32_t word_count = 0;
+  for (const std::span<const double> values : arrays)
+    word_count += 1 + part_sizes.emplace_back(values.size() / records.size());
+  // The root's own reply, and then each child's subtree. A record may have a single cell, so each is written in place.
+  for (std::size_t receiver = 0, index = 0; receiver <= children_.size(); ++receiver) {
+    std::size_t end = arrays.empty() ? index : index + 1;
+    for (std::size_t member = index; member < end && receiver > 0; ++member) end += records[member].child_count;
+    const std::size_t size_bytes =
+        start.get_bytes().size() + (end - index) * (sizeof(RecordHeader) + word_count * sizeof(double));
+    std::byte* payload =
+        task.send(receiver == 0 ? patch_ : PatchId{children_[receiver - 1]}, tag_ + 1, size_bytes).data();
+    const auto write_elements = [&](const auto* elements, std::size_t count) {
+      payload = std::copy_n(reinterpret_cast<const std::byte*>(elements), count * sizeof(*elements), payload);
+    };
+    write_elements(start.get_bytes().data(), start.get_bytes().size());
+    for (; index < end; ++index) {
+      const RecordHeader header{records[index].patch, static_cast<std::uint32_t>(records[index].child_count),
+                                word_count};
+      write_elements(&header, 1);
+      for (std::size_t array = 0; array < arrays.size(); ++array) {
+        write_elements(&part_sizes[array], 1);
+        write_elements(arrays[array].data() + index * part_sizes[array], part_sizes[array]);
       }
-      if (index > 0) end += records[index].child_count;
     }
-    send_bytes(task, receiver == 0 ? patch_ : PatchId{children_[receiver - 1]}, tag_ + 1, message.get_bytes());
   }
 }
 

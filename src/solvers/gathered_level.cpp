@@ -16,6 +16,8 @@ std::vector<int> number_cells(std::size_t count) {
   return numbers;
 }
 
+bool joins_levels(const GatheredLink& entry) { return entry.link.is_finer() || entry.link.is_coarser(); }
+
 }  // namespace
 
 void pack_level_record(const PatchStage& stage, const Conductances& level,
@@ -89,7 +91,34 @@ void GatheredLevel::pack_system(std::span<const GatheredRecord> records, ArrayPa
   system.append_array(inner_couplings);
   system.append_array(conductances);
   system.append_array(weights);
+  system.append_array(map_padded_cells(links, numbers));
+  std::vector<GatheredLink> level_links;
+  std::ranges::copy_if(links, std::back_inserter(level_links), joins_levels);
+  system.append_array(level_links);
   pack_algebraic_hierarchy(masses, couplings, system);
+}
+
+std::vector<int> GatheredLevel::map_padded_cells(std::span<const GatheredLink> links, std::span<const int> rows) const {
+  const std::size_t patch_count = rows.size() / grid_.count_cells();
+  std::vector<int> padded(patch_count * grid_.count_padded_cells(), -1);
+  const auto view_patch = [&](std::size_t index) {
+    return grid_.view_padded(&padded[index * grid_.count_padded_cells()]);
+  };
+  auto row = rows.begin();
+  for (std::size_t index = 0; index < patch_count; ++index) {
+    Box{{}, grid_.extents}.for_each_index([&, cells = view_patch(index)](const Index& cell) { cells[cell] = *row++; });
+  }
+  std::vector<int> trace;
+  for (const GatheredLink& entry : links) {
+    if (joins_levels(entry)) continue;
+    const GatheredLink& reverse = links[entry.reverse_index];
+    trace.clear();
+    get_interface(reverse).for_each_face(view_patch(reverse.record_index), 0,
+                                         [&](int cell, int) { trace.push_back(cell); });
+    get_interface(entry).for_each_face(view_patch(entry.record_index), -1,
+                                       [&](int& ghost, int face) { ghost = trace[face]; });
+  }
+  return padded;
 }
 
 std::vector<double> GatheredLevel::apply_operator(const Equations& equations, std::span<const double> values) const {
@@ -122,6 +151,8 @@ std::vector<double> GatheredLevel::solve_system(ArrayUnpacker system, std::span<
   const auto links = system.read_array<GatheredLink>();
   const Equations equations{links, system.read_array(), system.read_array<Coupling>(), system.read_array()};
   std::span<const double> weights = system.read_array();
+  const auto padded_rows = system.read_array<int>();
+  const auto level_links = system.read_array<GatheredLink>();
   const auto run_cycles = [&](std::span<const double> residual) {
     std::vector<double> values(residual.size());
     for (int cycle = 0; cycle < kAlgebraicCycleCount; ++cycle) run_algebraic_cycle(system, residual, values);
@@ -131,20 +162,15 @@ std::vector<double> GatheredLevel::solve_system(ArrayUnpacker system, std::span<
   const std::vector<double> solution =
       uses_gmres ? solve_with_gmres(compute_image, run_cycles, sources) : run_cycles(sources);
 
-  const std::size_t patch_count = sources.size() / grid_.count_cells();
   const std::size_t padded_count = grid_.count_padded_cells();
-  std::vector<double> padded(patch_count * padded_count);
+  std::vector<double> padded(padded_rows.size());
+  std::ranges::transform(padded_rows, padded.begin(), [&](int row) { return row < 0 ? 0 : solution[row]; });
   const auto view_patch = [first = grid_.view_padded(padded.data()), padded_count](std::size_t index) {
     return MutableArray{first.origin + index * padded_count, first.extents, first.strides};
   };
-  auto value = solution.begin();
-  for (std::size_t index = 0; index < patch_count; ++index) {
-    Box{{}, grid_.extents}.for_each_index(
-        [&, cells = view_patch(index)](const Index& cell) { cells[cell] = *value++; });
-  }
-  for (const GatheredLink& entry : links) get_interface(entry).reset_ghosts(view_patch(entry.record_index));
+  for (const GatheredLink& entry : level_links) get_interface(entry).reset_ghosts(view_patch(entry.record_index));
   std::vector<double> trace;
-  for (const GatheredLink& entry : links) {
+  for (const GatheredLink& entry : level_links) {
     const PatchInterface interface = get_interface(entry);
     const GatheredLink& reverse = links[entry.reverse_index];
     trace.resize(interface.count_faces());

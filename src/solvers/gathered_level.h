@@ -31,6 +31,8 @@ class GatheredLevel {
   struct Equations;
 
   [[nodiscard]] std::vector<double> apply_operator(const Equations& equations, std::span<const double> values) const;
+  /// For each cell of the padded patches, the row whose value it has, or -1 next to a wall or to another level.
+  [[nodiscard]] std::vector<int> map_padded_cells(std::span<const GatheredLink> links, std::span<const int> rows) const;
   [[nodiscard]] PatchInterface get_interface(const GatheredLink& entry) const {
     return {grid_, refined_axes_, entry.link};
   }

@@ -185,12 +185,12 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   if (status.has_action(KrylovAction::kTestGuess)) store_gathered_system(stage, task, gathered_grid, records);
   CycleSums sums = get_tree(stage, kCycleRoundTrip).receive_summary<CycleSums>(task);
   std::vector<double>& direction_means = sums.direction_integrals;
-  std::vector<double> residual;
-  std::vector<double> image;
-  for (const GatheredRecord& record : records) {
-    ArrayUnpacker arrays(record.bytes);
-    append_values(residual, arrays.read_array());
-    append_values(image, arrays.read_array());
+  const std::size_t cell_count = gathered_grid.count_cells();
+  std::vector<double> residual(records.size() * cell_count), image(residual.size());
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    ArrayUnpacker arrays(records[index].bytes);
+    std::ranges::copy(arrays.read_array(), &residual[index * cell_count]);
+    std::ranges::copy(arrays.read_array(), &image[index * cell_count]);
   }
   ArrayUnpacker state(task.read_block(control_block_));
   auto control = state.read_value<KrylovControl>();

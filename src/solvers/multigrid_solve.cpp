@@ -104,8 +104,9 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (reads_properties) builder.reads(properties_block_);
   tree.declare_record(builder);
   if (tree.is_root()) {
-    tree.declare_answer(
-        builder.add_task(answer_task_).reads(properties_block_).writes(control_block_).writes(system_block_));
+    tree.declare_answer(builder.add_task(answer_task_).reads(properties_block_).writes(control_block_));
+    get_status(stage).has_action(KrylovAction::kTestGuess) ? builder.writes(system_block_)
+                                                           : builder.reads(system_block_);
   }
 
   builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(solution_block_);
