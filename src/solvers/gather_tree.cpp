@@ -139,6 +139,10 @@ void GatherTree::declare_answer(StageBuilder& builder) const {
 
 std::vector<GatheredRecord> GatherTree::receive_records(const TaskContext& task) const {
   std::vector<GatheredRecord> records;
+  // Most records have the size of the root's own.
+  std::size_t size_bytes = 0;
+  for (const std::uint64_t child : children_) size_bytes += task.receive({child}, tag_).size();
+  records.reserve(1 + size_bytes / skip_first_array(task.receive(patch_, tag_)).size());
   const auto add_records = [&](PatchId sender) {
     for (ConstBytes bytes = skip_first_array(task.receive(sender, tag_)); !bytes.empty();) {
       records.push_back(take_record(bytes));
