@@ -126,6 +126,7 @@ int compare_with_whole_patches(StagingCase test_case) {
 }
 
 TEST(TileStaging, GivesTheValuesOfTheWholePatch) {
+  if (!detail::kCanSpeculate) GTEST_SKIP() << "this build checks each access exactly, so no update is staged by tile";
   constexpr Boundary kWall = Boundary::kWall;
   for (int index = 0; const StagingCase& test_case : {
                           StagingCase{},
