@@ -63,6 +63,11 @@ template <typename Lanes, int LaneCount>
 
 NUDGE_VECTOR_LOOPS void apply_arrays(const DivergenceArrays& arrays) {
   using FourLanes [[gnu::vector_size(4 * sizeof(double))]] = double;
+#ifdef __x86_64__
+  // Without AVX-512, g++ would move such a vector through the stack.
+  using EightLanes [[gnu::vector_size(8 * sizeof(double))]] = double;
+  if (arrays.extents.row_size >= 8 && __builtin_cpu_supports("avx512f")) return apply_in_lanes<EightLanes, 8>(arrays);
+#endif
   arrays.extents.row_size >= 4 ? apply_in_lanes<FourLanes, 4>(arrays) : apply_in_lanes<double, 1>(arrays);
 }
 
