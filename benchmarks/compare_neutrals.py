@@ -7,7 +7,7 @@ import os
 import statistics
 import subprocess
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 
@@ -84,10 +84,11 @@ def main() -> None:
     parser.add_argument("--commit-interval", type=int, help="by default, Nudge commits only the last step")
     parser.add_argument("--max-patch-crossings", type=int, default=2, help="0 for no limit, which AMReX always has")
     parser.add_argument("--scratch-dir", default="/dev/shm", help="where the data directories are created")
+    parser.add_argument("--steps", type=int, help="replaces the step count of each case")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     for name in options.cases:
-        compare_case(options, name, CASES[name])
+        compare_case(options, name, replace(CASES[name], steps=options.steps or CASES[name].steps))
 
 
 if __name__ == "__main__":

@@ -81,3 +81,38 @@ elliptic solve refused it as not affine. The slope is now taken at 2^200.
 
 The first profile of that example under `reference` had 42% of its time in the delivery of messages, which offered all
 unreceived ones again at every stage. A step with hundreds of solves has many of those.
+
+## Steps with many solves
+
+Two costs grew with the stages of a step. Halos were numbered by exchange and solves by branch, so the tags did not
+ascend, and the runtime's set of them never compressed. And each solve left one empty message per link unreceived, so
+the mailbox overflowed into the node's backlog, which every later stage searched.
+
+These are 10 steps of `examples/implicit` with 40 patches of 16^2 cells, on 3 nodes of 4 workers, in alternating runs
+on a machine at a load of 60. The digests are equal.
+
+| version | seconds | peak MB |
+|---|---|---|
+| Before | 5.1, 5.5, 6.0 | 254 to 287 |
+| Halo tags follow the branch count | 4.1, 4.3; in a second series 5.9, 7.3 | 71 |
+| A solve also receives its last messages | 3.1, 3.8; in that series 3.1, 5.3 | 65 |
+
+`reference` takes 2.1 s on one core, so such a small mesh gains nothing from a cluster. With 160 patches of 64^2 cells, 4
+steps took 3.8 s before these changes. There 26% of the CPU time is the example's source term, which every product with
+the Jacobian evaluates again, and 3% is inner products and updates.
+
+`benchmarks/mesh_peers/nudge_krylov.cpp` has no preconditioner. On the same cluster, at a load of 120, in 3 runs:
+
+| cells | ms per iteration | limit |
+|---|---|---|
+| 128^3 in patches of 32^3 | 13.9 to 15.0 | Two passes over the basis, 520 MB per iteration, take 57% of the CPU time. The operator takes 2%. |
+| 32^3 in patches of 8^3 | 1.3 to 1.9 | The workers are idle for 57 to 70%, in one exchange and one reduction. |
+
+## Targets
+
+| target | measured |
+|---|---|
+| One global reduction per iteration | Met: a test counts the rounds. An iteration whose norm cancels takes a second one. |
+| The basis is never copied | Met by its layout. |
+| A manufactured solution and a published stiff test | Second order in `test_implicit.py`; Robertson's problem to t = 1e11. |
+| Random combinations under faults | 250 seeds of `combination_test.cpp` equal the reference under simulated kills, power losses and pauses, and 600 conserve mass within the tolerance. |

@@ -43,3 +43,22 @@ So large patches are read at 6 GB/s and verified at 15, with a peak of 157 MB of
 
 Two tests of a `prune` during a read relied on a full pipe to suspend the reader. With read-ahead, their step of 2 MiB was read before the prune began. They now
 run once on one core, and once with a step beyond the window.
+
+## Small patches
+
+Milliseconds for 3 runs each, on 16 cores of a machine at a load above 100. The small state has 0.45 GB in 110,592
+patches, and the large one 1.1 GB.
+
+| command | before | after | change |
+|---|---|---|---|
+| `export` of small patches from data directories to /dev/null | 1147 to 1259 | 796 to 807 | The directories' listings load in parallel, and are merged once. |
+| the same from an archive | 577 to 738 | 484 to 625 | The consumer wakes a reader only when half of the window is free. |
+| `read_patches` of small patches, one run | 3760 | 1420 | It touched the progress file for every patch, which took longer than the read. |
+| `read_mesh_patches` of the same, one run | 5300 | 2320 | That, and `transpose` in place of `moveaxis`. |
+
+| target: 5 GB/s | measured | cause of the gap |
+|---|---|---|
+| Large patches, kept by nobody | 4.4 to 6 GB/s | |
+| Large patches to a file | 0.9 GB/s under that load, 1.4 without | One thread's writes of new pages took 1.0 s of 1.2. Buffered writes to one file take its lock, so `--shard` is the remedy. |
+| Patches of 4 KiB | 0.6 to 0.9 GB/s | The main thread sorts the listings and passes on each record, about 4 us for each. |
+| Python | 0.9 to 1.1 GB/s; 0.2 to 0.3 with 4 KiB patches | A pipe copies twice. The interpreter takes 4 us per patch, or 10 us per mesh patch. |
