@@ -46,8 +46,8 @@ the window emptied and filled at once. The window is now half of the uncompresse
 | and 5 link threads instead of 2 | 39.2, 47.0 |
 | 5 link threads and groups of 1 MiB, with the old window | 43.9, 52.9 |
 
-The report counts 16 to 21% of `heat` as *recovery*. Only 50 ms of that is the start, since a worker's cause of idleness changes only at its next job or the next sample. Each initial patch took two jobs, of which
-one did nothing. With up to 32 patches per job and no second one, admitting them took 24 and 32 ms instead of 53 and 163 (shared machine).
+The report counts 16 to 21% of `heat` as *recovery*. The start lasted only about 50 ms, so the report presumably keeps that cause for a worker until its next job. Each initial patch took two jobs, of which
+one did nothing. Without that one, admitting the patches took 24 and 32 ms instead of 53 and 163 (shared machine). Creating up to 32 per job took 18 ms instead of 20 and 33.
 
 ## Options
 

@@ -1,8 +1,8 @@
 # Committing every step without stopping the computation
 
 **Status.** [Steps](#steps) 1, 2, 3, 5, 6, 8, 11 and 12 are built, several of them differently from this design: see [disk-queues.md](disk-queues.md), [link-threads.md](link-threads.md),
-[bit packing](compression.md#bit-packing) and [diskless-hosts.md](diskless-hosts.md). Steps 4 and 7 are partly built, and steps 9 and 10 are not. [The second round](#the-second-round) has today's
-figures, and most goals below are missed. The roofline, the causes and the text of the steps describe the code before any of this.
+[bit packing](compression.md#bit-packing) and [diskless-hosts.md](diskless-hosts.md). Steps 4, 7 and 10 are partly built, and step 9 is not. [commit-costs.md](commit-costs.md) has today's costs per byte, and
+[Targets](#targets) the results. The roofline, the causes and the text of the steps describe the code before any of this.
 
 **Problem.** With every step committed, nodes of many workers idle 25 to 72% on real kernels, because computing, compressing, sending and writing take
 turns. Measured at d32fc89 on an idle machine with 32 cores:
@@ -255,10 +255,26 @@ Clusters of nodes with under 4 workers keep their grouping, and can still pause 
 **One node of 28 workers** was measured on a loaded machine only, beside two nodes of 2 workers that had an eighth of the patches. Uniform Euler with 128^3 cells took 85 and 89 ms a step, 90 ms over 100 steps, and 48 ms with rare commits.
 Nobody waited for storage. Presumably the small nodes were the limit, whose 2 cores also received and wrote all copies. For `heat32` the large node committed 2.0 GB/s of state, against the goal of 3.
 
-**Next.** Let the link and disk threads of `heat` poll briefly, or give them their own core, and trace one step's last group. Open several segments per writer for incompressible data (step 9). Compress archive parts in
-jobs (step 10). Charge link threads in the simulator.
+The cause of `heat`'s idle time was found later: [the window](commit-costs.md#why-heat-idled).
 
 ## How to measure a step
 
 Alternate `benchmarks/many_core_suite.py --bin-dir OLD NEW` on an idle machine, which checks the digests. Add `--steps 100` for a developed flow, `light_kernel`
 for incompressible fields, and `--workers 1`. Compare the peak memory too. Steps 5, 6, 8 and 10 need ThreadSanitizer, and all need the fault campaigns.
+
+## Targets
+
+An idle machine with 32 cores, median (range) of 3 runs in ms per step. The column of d32fc89 is from other runs. These figures have the cheaper tags and differences of [commit-costs.md](commit-costs.md), and a fixed price of 3 ns per byte.
+They lack its larger window, which was timed only on a loaded machine, in the last column (before and after, with that hour's changes to the engine and the mesh).
+
+| target | d32fc89 | goal | measured | loaded machine | cause of the gap | designs tried |
+|---|---|---|---|---|---|---|
+| `heat` | 78 | 28 | 34.0 (33.7 to 35.4) | 66, 55 to 39, 40 | The window, which has grown since. 630 ms of CPU time on 30 cores need 21 ms, and the start 2 more. | Window, rounds, threads, group size, held bytes, priorities |
+| `euler` | 177 | 68 | 112 (104 to 113) | 196 to 169 | It takes 67 ms without commits, and 34% of that is idle. Commits add 1,100 ms of CPU time, or 37 ms on 30 cores; 394 are in the kernel. | Tags, codec and its choice, `splice`, earlier reuse of files |
+| `light_kernel` | 273 | 171 | 191 (185 to 191) | 294 to 258 | It takes 144 ms without commits. Their 1,260 ms of CPU time are 42 ms on 30 cores, 25 of them in the kernel's copies of incompressible data. | The same, and no codec |
+| `strong_scaled` | 77 | 38 | 41 (the engine's runs) | | Imbalance between the nodes; the link and disk threads take 6% of the workers' time. | |
+| Euler on 28 workers, beside two nodes of 2 | 100 | 50 | 64 (60 to 64) | 90 over 100 steps | Workers idle for 42%, nearly none of it for storage. The 2 cores of each small node also receive and write 55 MB of copies a step, which takes over a third of their time and delays their halos. | Link threads, disk queues, packing |
+| state that such a node commits over TCP (`heat`, 32^3) | 0.75 GB/s | 3 GB/s | **3.2 GB/s** (3.1 to 3.5), with its 7/8 of 134 MB | | Met for data that compresses to a third. Not measured for incompressible data. | |
+| a disk as the limit | | 90% of `dd` | **135%**, in [one run](disk-queues.md#what-each-change-gains) | | | |
+
+Not built: several open segments per writer, a separate class for shared-memory links, and archive compression on another thread (it now releases the node lock after each 128 KiB).
