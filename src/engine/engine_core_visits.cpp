@@ -126,12 +126,16 @@ void EngineCore::finish_visits(WorkerState& worker, VisitBatch& batch) {
     worker.counters.kernel_times.add_tasks(entry);
   worker.counters.reexecuted_task_count += results.reexecuted_task_count;
   worker.ledger->add_step_work(results.step_work);
+  const auto replayed_count = std::ranges::count_if(batch.get_visits(), [](const Visit& visit) {
+    return visit.first_stage.step <= visit.activation->last_repeated_step;
+  });
+  worker.ledger->has_replayed_visits |= replayed_count > 0;
+  if (!batch.may_compute()) worker.ledger->late_visit_count += replayed_count;
   if (batch.may_compute()) {
     worker.newest_light_step = results.newest_stage.step;
     const StagePosition newest_stage = get_newest_stage();
     worker.ledger->late_visit_count += std::ranges::count_if(
         batch.get_visits(), [newest_stage](const Visit& visit) { return visit.first_stage < newest_stage; });
-    worker.ledger->has_replayed_visits |= results.reexecuted_task_count > 0;
     begin_node_stage(worker, results.newest_stage);
   }
 

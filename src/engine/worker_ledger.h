@@ -64,7 +64,7 @@ struct WorkerLedger {
   std::vector<ReductionKey> awaited_keys;            ///< Have got their first waiter on this worker.
   std::vector<ActivationReference> backlog_readers;  ///< May find the messages of their stages in the backlog.
   QueuedTaskTotals queued_tasks;
-  std::size_t late_visit_count = 0;  ///< The compute visits of stages before the node's newest one.
+  std::size_t late_visit_count = 0;  ///< The compute visits of stages before the node's newest, and all replayed ones.
   bool has_replayed_visits = false;  ///< Some of those repeat the work of a lost node.
   std::uint64_t size_bytes = 0;      ///< Of the messages, records and contributions.
   bool has_progress = false;         ///< See StepCounts::apply_changes.

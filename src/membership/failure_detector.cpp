@@ -50,11 +50,14 @@ void FailureDetector::update_peers(const ReplicatedState& state) {
     // This node is about to open most of its links, and has measured no delay yet.
     observe_delay(timeouts_.get_scale_margin(ids.size()) / 4);
   }
+  const bool is_state_large = get_size_bytes(encode_state(state, false)) > kMaxFrameDataBytes;
   for (const NodeId id : find_ring_predecessors(ids, self)) {
     const Duration extra_timeout = !former ? timeouts_.get_first_contact_timeout(ids.size())
                                    : former->find_member(id) == nullptr ? timeouts_.first_contact
                                                                         : Duration{};
     peers_.emplace(id, Peer{clock_.get_time(), extra_timeout});
+    // A new member sends no heartbeats until it has the state.
+    if (is_state_large && extra_timeout > Duration{}) polled_until_[id] = clock_.get_time() + timeouts_.get_state_transfer_timeout();
     if (former && has_vacancy(former->get_view(), *members_->find_member(id)))
       rejoin_times_.emplace(id, clock_.get_time());
   }
@@ -84,6 +87,8 @@ void FailureDetector::handle_tick() {
   std::erase_if(rejoin_times_, [&](const auto& entry) { return now - entry.second > timeouts_.first_contact; });
   for (auto& [id, peer] : peers_) peer.arrival_time = std::min(peer.arrival_time + own_delay, now);
   messenger_.send_to_all(watchers_, Heartbeat{});
+  std::erase_if(polled_until_, [&](const auto& entry) { return now > entry.second || !peers_.contains(entry.first); });
+  for (const auto& [id, end_time] : polled_until_) messenger_.send(id, Heartbeat{.needs_reply = true});
   silent_peers_.clear();
   if (!members_) return;
   find_silent_predecessors();

@@ -51,6 +51,7 @@ class FailureDetector {
   MemberTablePointer members_;  ///< Null unless this node is one.
   TimePoint admission_time_;
   std::map<NodeId, Peer> peers_;
+  std::map<NodeId, TimePoint> polled_until_;  ///< The watched members that may still be receiving a large state.
   std::map<NodeId, TimePoint> rejoin_times_;  ///< Of the watched members that have just returned after an eviction.
   std::vector<NodeId> watchers_;
   /// On a voter: the other voters and the heads of the tree. Their links are kept open for a failover.

@@ -1,5 +1,4 @@
 // Log entries whose transfer takes longer than every timeout of the control plane.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "membership/testing/control_cluster.h"
@@ -112,11 +111,7 @@ TEST(LargeEntryTest, RootAwaitsTheTransferOfItsSnapshot) {
   EXPECT_EQ(run_with_resume(5), Epoch{2});
 }
 
-/// Expected to fail: see docs/known-issues.md.
-TEST(LargeEntryTest, ResumeOfSevenNodesEvictsNone) {
-  const Epoch last_epoch = run_with_resume(7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_epoch, Epoch{2}), "last_epoch");
-}
+TEST(LargeEntryTest, ResumeOfSevenNodesEvictsNone) { EXPECT_EQ(run_with_resume(7), Epoch{2}); }
 
 }  // namespace
 }  // namespace nudge

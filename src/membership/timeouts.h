@@ -55,6 +55,8 @@ struct Timeouts {
   [[nodiscard]] Duration get_election_grace_period() const { return 2 * election; }
   /// Added to `sync` for one of 5 voters that has no replacement, because the other 4 tolerate only one loss.
   [[nodiscard]] Duration get_irreplaceable_voter_margin() const { return 4 * sync; }
+  /// For a new member to receive a large state, while it answers its watchers.
+  [[nodiscard]] Duration get_state_transfer_timeout() const { return 20 * first_contact; }
   /// For a new generation to elect its coordinator, and for its nodes to find that.
   [[nodiscard]] Duration get_installation_timeout() const { return 3 * election; }
 
