@@ -194,7 +194,6 @@ void LogReplica::persist_log(std::optional<LogIndex> first_index) {
     first_error_time_ =
         is_synced ? std::nullopt : std::optional(first_error_time_.value_or(platform_.clock.get_time()));
     if (!is_synced) return write_retry_timer_.start_unless_pending(election_timeout_ / 4);
-    last_sync_time_ = platform_.clock.get_time();
     if (std::max(generation_, promised_generation_) != position.generation) return;
     // A pending write supersedes these entries, even if a further leader has put the same ones back since.
     if (truncation_count != truncation_count_) return;
@@ -281,21 +280,6 @@ Step LogReplica::get_common_history_step() const {
 bool LogReplica::is_receiving_entries(NodeId server) {
   return sender_.check_in_flight(server) &&
          peers_[server].contact_time >= platform_.clock.get_time() - election_timeout_;
-}
-
-bool LogReplica::is_changing_members(const ReplicatedState& state, Duration period) const {
-  const RaftCore* core = get_server();
-  if (core == nullptr || first_error_time_ || state.position.generation != generation_) return false;
-  const bool is_writing = core->get_persisted_index() < core->get_last_index();
-  if (!is_writing && platform_.clock.get_time() - last_sync_time_ > period) return false;
-  const LogIndex first_index = std::max(state.position.index, core->get_snapshot().position.index) + 1;
-  for (LogIndex index = first_index; index <= core->get_last_index(); ++index) {
-    const LogEntry& entry = core->get_entry(index);
-    if (entry.configuration || entry.command.empty() ||
-        std::holds_alternative<ChangeMembers>(decode_command(entry.command)))
-      return true;
-  }
-  return false;
 }
 
 void LogReplica::report_disk_failure() {

@@ -54,9 +54,6 @@ class LogReplica {
   void write_sync_mark() {
     file_.write_sync_mark([] {});
   }
-  /// True if the entry of a newer epoch or configuration than that of `state` is being written, or was within `period`.
-  /// Further entries then follow one by one, and the run waits for each.
-  [[nodiscard]] bool is_changing_members(const ReplicatedState& state, Duration period) const;
   /// Call periodically: sends a DiskFailureNotice if the log's writes have failed or hung for a long time.
   void report_disk_failure();
   /// Silences a server that the acknowledged `state` shows to be removed or of an earlier generation.
@@ -122,7 +119,6 @@ class LogReplica {
   std::uint64_t truncation_count_ = 0;  ///< Of the writes that superseded entries of earlier ones.
   std::uint64_t appended_bytes_ = 0;    ///< Since the file was last replaced.
   std::uint64_t snapshot_bytes_ = 0;    ///< With which it was replaced.
-  TimePoint last_sync_time_;
   std::optional<TimePoint> first_error_time_;  ///< Of the writes since the last one that was synced.
   std::optional<TimePoint> first_stall_time_;  ///< Since which Disk::is_stalled has held.
   std::unique_ptr<RaftCore> core_;

@@ -210,18 +210,13 @@ class ReplicatedControlPlane final : public ControlPlane {
     requests_.handle_tick();
     root_.handle_tick(detector_.get_delay_margin());
     update_pause_reason();
-    replica_.report_disk_failure();
-    // On a slow disk, each of these writes would delay the next entry by a sync.
-    if (!state_ || !replica_.is_changing_members(*state_, options_.timeouts.tick)) write_control_files();
-    notify_observer();
-    shutdown_.handle_tick();
-  }
-
-  void write_control_files() {
     history_service_.handle_tick();
     replica_.write_sync_mark();
+    replica_.report_disk_failure();
     join_client_.update_log_stamp();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
+    notify_observer();
+    shutdown_.handle_tick();
   }
 
   void handle_server_change() {

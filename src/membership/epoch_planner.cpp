@@ -176,18 +176,6 @@ void EpochPlanner::record_eviction(const Member& member, const std::string& caus
       fmt::format("{} {} at {}: {}", is_expected ? "removing" : "evicting", member.name, member.address, cause));
 }
 
-/// The exclusion policy would request that in the next epoch, whose entry would wait for the slow node once more.
-void EpochPlanner::readmit_needed_members(const std::vector<Member>& added, const EvictionDecision& decision) {
-  std::size_t active_count = std::ranges::count_if(added, &Member::is_active);
-  std::map<NodeId, Resource> readmitted;
-  for (const Member& member : head_.members->get_view().get_members()) {
-    if (decision.evictions.contains(member.id)) continue;
-    if (member.is_active()) ++active_count;
-    if (member.is_degraded() && !member.is_draining) readmitted.emplace(member.id, Resource::kNone);
-  }
-  if (active_count < kMinNodeCount) slow_resources_.merge(readmitted);
-}
-
 std::optional<ChangeMembers> EpochPlanner::plan_change() {
   const TimePoint now = platform_.clock.get_time();
   if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
@@ -206,7 +194,6 @@ std::optional<ChangeMembers> EpochPlanner::plan_change() {
     record_eviction(*member, cause);
     change.removed.push_back(id);
   }
-  if (!decision.evictions.empty()) readmit_needed_members(added, decision);
   for (const auto& [id, resource] : std::exchange(slow_resources_, {})) {
     const Member* member = head_.find_member(id);
     if (member == nullptr || decision.evictions.contains(id)) continue;

@@ -51,8 +51,6 @@ class EpochPlanner {
   [[nodiscard]] std::vector<Member> take_joiners();
   void evict_predecessors(const std::vector<Member>& added, EvictionDecision& decision) const;
   [[nodiscard]] Duration get_rejoin_delay(unsigned eviction_count) const;
-  /// Ends the exclusion of the degraded members if too few others remain.
-  void readmit_needed_members(const std::vector<Member>& added, const EvictionDecision& decision);
   void record_eviction(const Member& member, const std::string& cause);
 
   Platform platform_;

@@ -8,7 +8,8 @@ generation, and had to restart when the other voters elected a coordinator for t
 
 **Fix.** For a snapshot of over 256 KiB, the 3 s begin again whenever the send queue to a voter reaches a new minimum. A stalled link extends nothing.
 
-**Still open.** With 7 nodes, the same simulation starts the log once, but later evicts 2 nodes for failing links. They rejoin, and the run finishes.
-The cause of those failures was not established. Promises and snapshots still take the control lane.
+**Seven nodes.** The same simulation started the log once, but then evicted 4 nodes for "failing links". No link had failed. The coordinator had the new state at once, and the others only after up to 36 s of
+transfers. Until then they do not know their watchers, and send no heartbeats. They were reported as silent and answered each probe, which counts as a failing link. Now a watcher asks a new member for heartbeats for up to 2 minutes, if the state
+exceeds a frame. A wrong guess was that promises and snapshots block the control lane: in a lower lane, 7 nodes failed as before, and 5 failed too.
 
-**Tests.** `LargeEntryTest.RootAwaitsTheTransferOfItsSnapshot` fails without the fix. `ResumeOfSevenNodesEvictsNone` is expected to fail.
+**Tests.** `LargeEntryTest.RootAwaitsTheTransferOfItsSnapshot` fails without the fix. So did `ResumeOfSevenNodesEvictsNone` without the second.
