@@ -6,11 +6,11 @@ built instead, and why.
 | part | state |
 |---|---|
 | A1 | Built: `suspect-calls.md`. |
-| A2, A3 | Not built. The detector still does not run in the simulator. |
+| A2, A3 | Built, without a gate in the scheduler: `suspect-calls.md`. |
 | B1, B2 | Built: `spread-replay.md`. B3 and B4 were measured there, and are not needed. |
-| C1 to C5, C7 | Built: `recomputation.md`. C6 is not built. |
-| D | Built: `racks.md`, without the options of `simulate`. |
-| E1 to E3, E5 | Built: `unattended-nodes.md`. E4 is not built. |
+| C | Built: `recomputation.md`. C6 is a run with `--from`. |
+| D | Built: `racks.md`. |
+| E1 to E3, E5 | Built: `unattended-nodes.md`. E4 was measured, and two changes failed: `bugs/membership/slow-fifth-voter.md`. |
 
 | goal, under full load | d32fc89 | goal | part |
 |---|---|---|---|
@@ -202,3 +202,14 @@ epoch entry precede the replacement of voters (`membership/voter_manager`), and 
 
 **E5. Unwritable directory** (`test_evicted_node_of_run_waits_for_its_directory`). Call `wait_for_writable_directory` under `run` too, and at
 the start of a re-executed process (`supervisor/node_process.cpp`). `run` must then stop a waiting node when the run ends.
+
+## The targets, as measured
+
+| target | goal | measured | cause of a gap | designs tried against it |
+|---|---|---|---|---|
+| 2 nodes lost, 0 to 5 s apart, on 32 separate machines | 3 s each | 0.8 to 2.5 s for both with `campaign`, 2.3 and 5.4 s with `solver`. d32fc89: 16 to 23 s and more, unless both left in one epoch. | | `suspect-calls.md` |
+| the rate afterwards | 0.94 | 0.90 to 0.94, and 0.97 and 0.84. Runs without a fault differ by 4%, and by 15% with `solver`. | Not separated from that noise. | |
+| stall for the lost steps of a light kernel, 32 nodes, simulated | 10% | 10.5% with 32 patches per node, 8.9% with 64. Two losses: 16.8%. | By the trace, one heir has 2 of 32 patches and is never idle: 6.3%. It keeps 34 patches, which counts as 2%, and its messages and first reads take 1.8%. | Heirs by 16 and by 4 messages, and in whole patches; three flush rules; reads by the heirs (`spread-replay.md`). Untried: a replay that starts during the 1.6 s of detection. |
+| 6 of 499 nodes with busy cores, simulated | 97% | 98.7%, one seed, before the changes above | | `slow-node-epochs.md` |
+| a rack of 64, or a random tenth, lost for good, simulated | continues | One rack of 256 nodes: the next commit after 5.5 to 8 s (`simulate --outage rack-loss`: 6.1 s). A tenth: 3 s, or 76 s with a recomputation. | | `racks.md`, `recomputation.md` |
+| the first commit after 2 of 5 nodes are lost, with syncs of 1 s, simulated | 10 s | 12.9 s | 3.6 s of voter changes, 2.1 s of control files, and 7.2 s for one batch and its commit on a disk that commits every 5 s anyway. | `bugs/membership/slow-fifth-voter.md` |

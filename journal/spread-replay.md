@@ -47,6 +47,22 @@ With 2 lost nodes, 4 of the 30 heirs get 3 patches, which alone is 9%.
 The second row probably explains the replay of 156 s in `id-lookup.md`, in which one node was busy and 14 were idle. That run had not committed yet, so no
 record named a holder, and all tiles of a lost node went to a single member. That run itself was not repeated.
 
+## Halos that waited for the next task
+
+The critical path of a traced replay showed that the explanation above was incomplete. Each hop between two heirs took 1.1 ms, of which 0.85 ms was the sender's *next* task. A node sends its batches when it begins a
+new stage, but an heir's newest stage is that of its own patches, 45 steps ahead. So its halos left only when it ran out of work. Now replayed visits count toward a flush, against the number of replayed patches.
+
+| change, simulated | 1 lost node | 2 lost nodes |
+|---|---|---|
+| before | 11.4% | 22.0% |
+| heirs counted in whole patches (31 instead of 30), and a flush after replayed compute visits | 11.2% | 19.2% |
+| ending a visit before a replayed task if it holds halos | no change: tasks of 0.8 ms are queued, and not run in visits. Removed. | |
+| a flush after the short visits of a replay too | 10.5% | 16.8% |
+| the same with 64 patches per node, as in `light_kernel.toml` | 8.9% (9.6% before) | |
+
+With one loss, the heir of 2 patches now computes without a gap. Of the 134 ms, its tasks take 76 ms, its messages 16 ms, and the first records 7 ms. Its 34 patches in the remaining 15 steps add about 27 ms,
+which is no stall. Without that the figure is 8.3%. Two losses leave 4 heirs with 3 patches, which is 9.4% by itself, and 3% more for the remaining steps.
+
 ## Slow nodes, measured again
 
 Simulated, one seed: 499 nodes of `campaign.toml` with patches of 512 bytes, and 6 of them with `busy-core,5` from 3 s on. Steps 13 to 28 took 16.79 s, against

@@ -19,10 +19,13 @@ class FatalTaskRun final : ClusterObserver {
  public:
   using TaskPredicate = std::function<bool(const TaskContext&)>;
 
-  FatalTaskRun(const std::string& policy, std::uint64_t seed, TaskPredicate is_fatal)
+  /// With `failure_death_count`, one more node fails after the task has ended that many.
+  FatalTaskRun(const std::string& policy, std::uint64_t seed, TaskPredicate is_fatal,
+               std::size_t failure_death_count = 0)
       : is_fatal_(std::move(is_fatal)), cluster_(*application_, create_options(policy, seed)) {
     cluster_.add_observer(*this);
     cluster_.start_nodes();
+    if (failure_death_count > 0) cut_power_after(failure_death_count, seed);
     for (int second = 0; second < 100 && !has_ended(); ++second) cluster_.get_simulator().run_for(1s);
   }
 
@@ -38,6 +41,14 @@ class FatalTaskRun final : ClusterObserver {
     options.node.policy = policy;
     options.node.control.settings = {.final_step = kLastStepOfRun, .keep_last = 2};
     return options;
+  }
+
+  void cut_power_after(std::size_t death_count, std::uint64_t seed) {
+    Simulator& simulator = cluster_.get_simulator();
+    simulator.run_for(1s);
+    ASSERT_TRUE(simulator.run_until([&] { return count_dead_nodes() >= death_count; }, 60s));
+    const std::vector<Machine*> machines = cluster_.list_running_machines();
+    machines[seed * 5 % machines.size()]->cut_power();
   }
 
   bool has_ended() {
@@ -94,6 +105,17 @@ TEST(FatalTask, IsNamedAndEndsAtMostFourNodes) {
           testing::ContainsRegex(fmt::format("task .* of patch {} in step {}.* was running when its node was lost",
                                              selector.get_patch(), kFatalStep)));
     }
+  }
+}
+
+TEST(FatalTask, IsNamedAlthoughAnotherNodeFailsMeanwhile) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    TaskSelector selector(false);
+    FatalTaskRun run(kDefaultPolicyName, seed, std::bind_front(&TaskSelector::is_selected, &selector), 1 + seed % 3);
+    EXPECT_LE(run.count_dead_nodes(), 5U) << seed;
+    const std::string outcome = run.get_cluster().find_failure_reason();
+    EXPECT_THAT(outcome, testing::HasSubstr("was running when its node was lost"))
+        << seed << run.get_cluster().describe_nodes();
   }
 }
 
