@@ -53,7 +53,10 @@ Every fault seed with two losses now runs the announcements. The first runs, wit
 The lost loans replace the rule that announced all compute tasks of the interrupted steps. A witness publishes only from the second lost node on, so a link reset and two kills
 still cannot fail a correct run.
 
-**What remains.** If *every* borrowed task is fatal, 14 to 16 of 16 nodes end, in the traced run before any new epoch, as they do if every patch has a fatal task. All owners lend at once, so no
+**What remains.** An owner may start a backup before it can know of the thief's death, as after a forwarded loan. Both then leave in one epoch, which counts as one loss, and 5 nodes end. Waiting with
+backups while the thief's link is closed did not change that case, and was removed. Announcing all backups, or all replayed work after a double loss, would tax runs without a fatal task.
+
+If *every* borrowed task is fatal, 14 to 16 of 16 nodes end, in the traced run before any new epoch, as they do if every patch has a fatal task. All owners lend at once, so no
 rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which forgets the losses: 6 to 15 nodes ended.
 
 With a restart every second among 40 nodes, announcements to the next two ranks cost about 0.8 of 13 steps over 8 seeds, mostly in single delays of 0.4 s. The witnesses are now the

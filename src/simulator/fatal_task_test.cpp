@@ -31,6 +31,8 @@ class FatalTaskRun final : ClusterObserver {
 
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
   [[nodiscard]] std::size_t count_dead_nodes() { return kNodeCount - cluster_.list_running_machines().size(); }
+  /// True if a backup ended the owner before the loss of the thief was known, so that both left in one epoch.
+  [[nodiscard]] bool has_lost_owner_with_thief() const { return has_double_loss_ && copy_death_count_ >= 2; }
 
  private:
   static constexpr std::size_t kNodeCount = 16;
@@ -55,9 +57,16 @@ class FatalTaskRun final : ClusterObserver {
     return cluster_.get_acknowledged_step() == kLastStepOfRun || !cluster_.find_failure_reason().empty();
   }
 
+  void on_view(Machine& /*machine*/, const ViewPointer& view) override {
+    has_double_loss_ |= view->get_epoch() == Epoch{2} && view->get_size() == kNodeCount - 2;
+  }
+
   void on_node_start(Machine& machine, NodeEnvironment& environment) override {
     const auto run_task = [this, &machine](const Application& inner, TaskContext& task) {
-      if (is_fatal_(task)) machine.kill();
+      if (is_fatal_(task)) {
+        copy_death_count_ += is_running_task_copy() ? 1 : 0;
+        machine.kill();
+      }
       inner.run_task(task);
     };
     environment.add_decorator(environment.application,
@@ -65,6 +74,8 @@ class FatalTaskRun final : ClusterObserver {
   }
 
   TaskPredicate is_fatal_;
+  std::size_t copy_death_count_ = 0;
+  bool has_double_loss_ = false;
   std::shared_ptr<const Application> application_ =
       stencil::create_application(stencil::parse_workload("mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
                                                           "cost = {min_ms = 2.0, max_ms = 20.0}"),
@@ -91,14 +102,14 @@ class TaskSelector {
   std::optional<TaskKey> key_;
 };
 
-TEST(FatalTask, IsNamedAndEndsAtMostFourNodes) {
+TEST(FatalTask, IsNamedAndEndsAtMostFourNodesAndABackup) {
   for (const auto& [policy, starts_on_thief] :
        {std::pair("none", false), {kDefaultPolicyName, false}, {kDefaultPolicyName, true}, {"shuffle", true}}) {
     for (std::uint64_t seed = 0; seed < 4; ++seed) {
       SCOPED_TRACE(fmt::format("policy {}, starts on a thief {}, seed {}", policy, starts_on_thief, seed));
       TaskSelector selector(starts_on_thief);
       FatalTaskRun run(policy, seed, std::bind_front(&TaskSelector::is_selected, &selector));
-      EXPECT_LE(run.count_dead_nodes(), 4U);
+      EXPECT_LE(run.count_dead_nodes(), run.has_lost_owner_with_thief() ? 5U : 4U);
       EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kFatalStep - 1);
       EXPECT_THAT(
           run.get_cluster().find_failure_reason(),
