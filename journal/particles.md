@@ -70,11 +70,14 @@ particle. Times are seconds, as the median (range) of 3 alternating runs.
 | the same | 200 | | 3.56 (3.27 to 4.10) | 8.73 (7.82 to 8.75) | 2.5x |
 | `plume`: 30,000 fast ones per step | 60 | | 1.34 (1.08 to 1.61) | 1.16 (1.10 to 1.21) | 0.9x |
 
+With every step committed on 3 nodes, which is the default, `even` took 3.4 s (3.4 to 5.2) and `clustered` 4.2 s (4.1 to
+5.2), at a load of 200. AMReX was not timed with checkpoints.
+
 The changes, in their order. Each pair is from 2 or 3 runs, and only the last was alternated.
 
 | change | effect |
 |---|---|
-| One copy per step | `even` took 4.9 s of task time in place of 7.3, and `even_large` 1.9 s in place of 2.3. `clustered` went from 2.8 to 2.5 s. |
+| One copy per step | Copying and clearing fell from 11% to 7% of the samples of `even`, with no gain beyond the noise. `even_large` took 1.9 s in place of 2.3. `clustered` went from 2.8 to 2.5 s. |
 | The independent tasks of a patch use the ready queue | A trace had shown 17 tasks of 1 ms in one visit, since a patch of 17 MB counted as light. Such a step fell from 20 to about 9 ms, but the run only to 2.3 s. |
 | Buffers of 8 MiB or more pass between workers, and grow by `mremap` | `clustered` took 1.93, 1.56 and 1.14 s against 2.31, 2.00 and 1.73 s. The peak memory fell from 320 to 190 MB. Clearing new pages had been 10% of the CPU time. |
 | `set_max_patch_crossings` | It removes a reduction for which the workers waited 24% of the time. |
