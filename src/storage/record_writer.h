@@ -70,6 +70,7 @@ class RecordWriter {
   [[nodiscard]] bool withdraw_modified_groups(const ReplicatedSegment& segment);
   /// Its groups that are not synced, or all with `rewrites_synced_groups`, are appended again.
   void abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups);
+  void schedule_progress_check();
   void check_progress();
   /// True if `segment` waits for a stalled disk, and is due to be replaced by one on other disks.
   [[nodiscard]] bool can_avoid_stalled_replica(const ReplicatedSegment& segment) const;

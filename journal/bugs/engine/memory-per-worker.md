@@ -33,7 +33,7 @@ the stacks 6, the heaps 55 to 80, and the arenas of local links 25 to 42. A heap
 - The control log's thread staged its small writes in a huge page. Only a large direct write to a device does so now.
 - The workers' stacks and arrays came on top of three held steps. Beyond 32 workers they now replace held records.
 
-Afterwards the peak was 107 to 125 MB in 10 runs. The codec's workspaces (at most 10 of them) and the sum of two malloc arenas' peaks (one arena saved about 8 MiB) were wrong guesses.
+Afterwards the peak was 107 to 125 MB in 10 runs, and 111 to 122 MB in 5 later ones at a load of over 200. The codec's workspaces (at most 10 of them) and the sum of two malloc arenas' peaks (one arena saved about 8 MiB) were wrong guesses.
 
 **Closed.** A thread needs its stack, so the bound now includes 200 KiB for each worker beyond 128, and the test with 768 workers checks that.
 
