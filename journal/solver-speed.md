@@ -168,6 +168,63 @@ program on the core API may send one tag to 26 neighbors from every patch, which
 once per stage. A node with several roots in one stage therefore hastens only the first reply, and a relay with few remote children none. A
 flag in `StageBuilder::sends` would be exact.
 
+## Later changes, each by itself
+
+These were measured on a 32-core EPYC virtual machine with a load of 50 to 270. Wall times there vary by up to 2x even with priority, so
+most figures are CPU times.
+
+| change | measure | before | after |
+|---|---|---|---|
+| **Library:** the root merges the line ends of each level with vector loops, before the scalar elimination of the branches | us per task of `conduction.solve_ends` in the suite's `edge`, one run each | 1,086 | 368 |
+| | the same for `potential.solve_ends` | 264 | 122 |
+| **Library:** the gather trees survive a regrid that changes no patch | *simulated* ms per step of the developing blob, 8 nodes, 3 seeds | 21.9, 22.0, 21.6 | 21.0, 21.1, 21.3 |
+| | real ms per step of the suite's `blob`, at a load of 200 to 280 | 75, 87, 103 | 87, 97, 82 |
+| **Library:** a smoother with explicit vectors, one call per level, and uniform coefficients in registers | ns per cell and sweep, in the cache | 2.6 | 1.7 |
+| | us per `smooth` task, with 85 patches of 64^2 per core | 20.3, 21.2 | 21.3, 20.4 |
+| **Library:** one loop updates a stored direction and its target | us per `update` task in the same runs | 38.6, 36.2 | 32.3, 31.6 |
+| **Library:** the root fills ghost cells from a table, and writes its replies in place | ms per `answer` task at 16,384 patches, one setup in 12 included | 13.1 | 9.6 |
+| **Example:** `edge` shares the upwind weights between components, has no division in its flux loops, and selects ghost cells | task CPU ms per step of the suite's `edge` | 1,196, 1,187, 1,189 | 1,117, 1,140, 1,059 |
+
+Before these library changes, `edge` had 1,340, 1,318 and 1,304 ms in tasks. So the library gained 10%, some of it from changes outside the
+solvers, and the example 6%. Poisson's tasks fell from 1,945 to 1,972 ms a solve to 1,874 to 1,917.
+
+**The trees.** With `regrid_interval` 1, every step began with a global minimum and a round trip, although few regrids change anything.
+Now each patch contributes to a maximum as soon as its plan is final, and awaits the result at the end of the step. A persistent reduction
+would save that wait, but would add a round to every commit. The generation in the trees' block is part of the digest, so digests change
+although fields do not. The loaded machine could not resolve the gain.
+
+**My wrong guess** was that a faster smoother would show in a solve. It does only while the patches fit the cache.
+
+| no gain | result |
+|---|---|
+| Computing in explicit vectors alone, without the other two changes to the smoother | 2.1 ns; it is bound by its 20 loads per 4 cells |
+| Prefetching the vectors of a task at its start, or the next slab during a sweep | within 5% of a task, which is the noise; the passes are bound by bandwidth |
+| Three sweeps on the coarse levels, and two or three after the finest prolongation | at most one cycle of 10 or 11; at 2048^2 only with both, which is 1.7 times the sweeps |
+
+Not built, after an estimate:
+
+- **Sources within `edge`'s flux update** would save 5% of its work, and need a new argument of `add_flux_update`.
+- **The potential's ghost rows in the Fourier reply** save one of three hops per stage of `blob2d-outerloop`. In `blob2d` that hop already
+  overlaps the spectral diffusion. `edge` shifts its potential before the exchange, so it cannot use them.
+- **Directions in `float`** would save a quarter of a cycle's traffic. But at 2048^2 the operator amplifies their rounding to about 5% of a
+  smooth residual, and more on finer meshes.
+- **Wider ghost layers** need corner neighbors and their coefficients: see [the cycle](multigrid.md#the-cycle).
+
+### The roofline of the Poisson solve
+
+At 2048^2 on 16 cores, a core has 64 patches with 15 MB of vectors, and runs 11 cycles of 7 tasks per patch.
+
+| part | ms per solve |
+|---|---|
+| Arithmetic: 9 ns per cell and cycle, measured in the cache | 27 |
+| Memory: 21 passes per cycle are 7.8 GB, and the `update` task reaches 10 GB/s per core | 48 |
+| Measured: tasks | 118 |
+| Measured: the runtime, for 5,400 tasks and 19,000 messages per core | about 80 |
+| Measured: idle, in 66 exchanges and 13 round trips, with 1 ms per task of the root | about 140 |
+
+Half of MLMG's time is 180 ms on that machine. So the goal needs fewer tasks and exchanges per cycle more than fewer passes. Each cycle that
+omits an exchange needs 15 to 17 cycles, unless patches overlap.
+
 ## Against the goals
 
 Milliseconds per step in three alternating runs on an idle 32-core virtual machine. The new commit also has faster copies in the mesh library
@@ -204,3 +261,36 @@ as fast as 8. The root knows the ends of the neighbors' lines, so its reply coul
 spectral diffusion of `blob2d` is a third of its task time: four transforms, and a field that is written and read again.
 
 [The serial parts](coarse-grid.md) have their own entry.
+
+## The targets
+
+The peers ran in three alternating runs on pinned cores of the EPYC machine, with priority but at a load of 130 to 180. A core that is
+taken away stalls all nodes, so Nudge's ratios were better on the less loaded machine above. Times are ms per step or solve. At 1024^2 a run timed 100 steps.
+The programs lacked the last changes to the engine and the mesh library.
+
+| target | goal | Nudge | peer | ratio of medians | measured cause of the gap | designs tried |
+|---|---|---|---|---|---|---|
+| `blob2d`, 256^2, 8 cores | 4x | 2.61 (2.49-3.27) | 7.34 (6.74-8.41) | 2.8 | In a trace, a stage takes 700 us: 260 in tasks, the root's included, and the rest in three hops and stage changes. | kept setups, vector transforms, immediate replies, 4 nodes |
+| `blob2d-outerloop`, 256^2 | 4x | 3.12 (1.77-3.51) | 4.92 (4.91-5.08) | 1.6; 2.5 before | The same hops, with less work between them. | the same |
+| `blob2d`, 1024^2 | 4x | 29.9 (27.4-38.5) | 106 (106-108) | 3.5 | The six transforms of a stage are nearly half of the tasks in `perf` at 256^2. | the same |
+| `blob2d-outerloop`, 1024^2 | 4x | 22.1 (18.6-23.5) | 74.2 (72.4-77.6) | 3.4; 4.4 before | The load: single runs reach 4.2. | the same |
+| Poisson, 2048^2, 16 cores | 2x | 345 (323-400) | 366 (313-443) | 1.1 | [The roofline](#the-roofline-of-the-poisson-solve): two thirds are the runtime and idle time. | relaxed interfaces, the smoother, prefetching, more sweeps, [other cycles](multigrid.md#the-cycle) |
+| `blob` in the suite | 3.5x | | | 4.2 before the later changes | Met. | |
+| the developed blob | 3.5x | | | 3.4 before them | A traced step with one cycle had 21 dependent hops, 4 of them for the trees, and 12 patches per node. | predicted guesses, kept trees |
+| `edge` in the suite | 2.4x | | | 1.9 before them; its tasks are now 15% shorter | Halos are 125% of a patch, and take 28% of `reference`. Flux updates take 26%, the solvers 15% and the other kernels 9%. | the two tables above |
+| 2,000 simulated nodes over 64, with measured kernel times | 2x | | | `blob` 2.5, `edge` 2.5 | The root of a cycle has one row and one record per patch. That of a line solve has up to 256 records. | [two distributed coarse grids](coarse-grid.md), merged ends, the faster root task, which this figure lacks |
+
+The largest differences of the fields, relative to their largest values:
+
+| program | compared with | difference | tolerance |
+|---|---|---|---|
+| `blob2d` and `blob2d-outerloop`, both sizes | BOUT++ | 5e-13 | direct solves |
+| Poisson, 2048^2 | d32fc89 | 5e-12 | 1e-10 |
+| `blob`: the suite's 24 steps, and 700 of the developed blob | d32fc89 | 1e-6 and 4e-6 | 1e-5 |
+| the suite's `edge` with `max_level` 0, 16 steps | d32fc89 | 8e-14 | direct solves |
+| the suite's `edge` | 19b76c5 | 5e-14 | |
+| | d32fc89 | 5e-5, in the current | |
+
+The last difference first appears in the state that the first regrid prolongs. Three fixes since d32fc89 apply there or next to it: the
+limited prolongation uses [boundary kernels](bugs/mesh/prolongation-ignored-boundary-kernel.md), ghost cells
+[are weighted](bugs/mesh/volume-weight-between-levels.md), and line solves keep their range. I did not separate their shares.
