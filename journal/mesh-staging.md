@@ -4,6 +4,8 @@
 A task copies the whole patch into a padded array of its worker. The two obvious alternatives are to store the ghost cells with the field, and to stage
 one slab after another.
 
+Flux updates on large patches were later [staged by tile](stencil-limits.md#staging-by-tile). That entry also has the prefetches of the copies, and the latest figures.
+
 **Method.** A shared 32-core EPYC virtual machine with AVX2, 512 KiB of L2 per core and a load of 20 to 45. Separate runs differed by 30%, so variants
 alternate within one run: by step in the prototype, and every 61 tasks in the library, as 3 nodes of 5 workers. The library's figures are the mean of
 the fastest 85% of the tasks, on each node.

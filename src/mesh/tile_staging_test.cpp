@@ -21,6 +21,7 @@ struct StagingCase {
   Boundary boundary = Boundary::kPeriodic;
   bool corner_ghosts = false;
   bool is_refined = false;
+  bool is_subcycled = false;
   bool selects_ghosts = false;
   /// Interior tasks need the whole patch.
   int interior_task_count = 0;
@@ -91,21 +92,24 @@ StagingResult run_case(const StagingCase& test_case) {
     });
   }
   std::atomic<int> tiled_call_count = 0;
-  for (const RungeKuttaOptions stage : {RungeKuttaOptions{state, prediction}, {prediction, state, 0.5}}) {
-    const auto compute_stage_flux = [&, stage](Region& region, auto axis, const OutputView& flux) {
-      const InputView values = region.read(*stage.input);
-      const int last_axis = test_case.dimension_count - 1;
-      if (values.component_stride < values.strides[last_axis] * test_case.patch_cells &&
-          region.get_step().value == kStepCount) {
-        ++tiled_call_count;
-      }
-      test_case.halo_width == 2 ? compute_flux<2, axis>(test_case, region, *stage.input, speed, flux)
-                                : compute_flux<4, axis>(test_case, region, *stage.input, speed, flux);
-    };
-    KernelBuilder update = simulation.add_flux_update("advect", state, 1e-4, compute_stage_flux, stage);
-    update.reads(speed).set_interior_task_count(test_case.interior_task_count);
-    if (test_case.selects_ghosts) update.reads(*stage.input, {.components = {0, 3, kComponentCount - 1}});
-  }
+  const auto add_stages = [&] {
+    for (const RungeKuttaOptions stage : {RungeKuttaOptions{state, prediction}, {prediction, state, 0.5}}) {
+      const auto compute_stage_flux = [&, stage](Region& region, auto axis, const OutputView& flux) {
+        const InputView values = region.read(*stage.input);
+        const int last_axis = test_case.dimension_count - 1;
+        if (values.component_stride < values.strides[last_axis] * test_case.patch_cells &&
+            region.get_step().value == kStepCount) {
+          ++tiled_call_count;
+        }
+        test_case.halo_width == 2 ? compute_flux<2, axis>(test_case, region, *stage.input, speed, flux)
+                                  : compute_flux<4, axis>(test_case, region, *stage.input, speed, flux);
+      };
+      KernelBuilder update = simulation.add_flux_update("advect", state, 1e-4, compute_stage_flux, stage);
+      update.reads(speed).set_interior_task_count(test_case.interior_task_count);
+      if (test_case.selects_ghosts) update.reads(*stage.input, {.components = {0, 3, kComponentCount - 1}});
+    }
+  };
+  test_case.is_subcycled ? simulation.add_subcycle(add_stages) : add_stages();
   StagingResult result;
   for (const std::vector<StepSnapshot> steps = run_simulation(simulation, kStepCount, false, kStepCount);
        const PatchSnapshot& patch : steps.back().patches) {
@@ -134,6 +138,7 @@ TEST(TileStaging, GivesTheValuesOfTheWholePatch) {
                           {.halo_width = 4, .boundary = kWall},
                           {.halo_width = 4, .corner_ghosts = true},
                           {.is_refined = true},
+                          {.is_refined = true, .is_subcycled = true},
                           {.selects_ghosts = true},
                           {.dimension_count = 2, .patch_cells = 98, .boundary = kWall, .corner_ghosts = true},
                           {.dimension_count = 2, .patch_cells = 98, .halo_width = 4, .is_refined = true},
