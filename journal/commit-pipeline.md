@@ -273,7 +273,7 @@ They lack its larger window, which was timed only on a loaded machine, in the la
 | `euler` | 177 | 68 | 112 (104 to 113) | 196 to 169 | It takes 67 ms without commits, and 34% of that is idle. Commits add 1,100 ms of CPU time, or 37 ms on 30 cores; 394 are in the kernel. | Tags, codec and its choice, `splice`, earlier reuse of files |
 | `light_kernel` | 273 | 171 | 191 (185 to 191) | 294 to 258 | It takes 144 ms without commits. Their 1,260 ms of CPU time are 42 ms on 30 cores, 25 of them in the kernel's copies of incompressible data. | The same, and no codec |
 | `strong_scaled` | 77 | 38 | 41 (the engine's runs) | | Imbalance between the nodes; the link and disk threads take 6% of the workers' time. | |
-| Euler on 28 workers, beside two nodes of 2 | 100 | 50 | 64 (60 to 64) | 90 over 100 steps | Workers idle for 42%, nearly none of it for storage. The 2 cores of each small node also receive and write 55 MB of copies a step, which takes over a third of their time and delays their halos. | Link threads, disk queues, packing |
+| Euler on 28 workers, beside two nodes of 2 | 100 | 50 | 64 (60 to 64) | 90 over 100 steps | Workers idle for 42%, nearly none of it for storage. The 2 cores of each small node also receive and write 55 MB of copies a step, which by the costs per byte takes over a third of their time. That this delays their halos is inferred, not profiled. | Link threads, disk queues, packing |
 | state that such a node commits over TCP (`heat`, 32^3) | 0.75 GB/s | 3 GB/s | **3.2 GB/s** (3.1 to 3.5), with its 7/8 of 134 MB | | Met for data that compresses to a third. Not measured for incompressible data. | |
 | a disk as the limit | | 90% of `dd` | **135%**, in [one run](disk-queues.md#what-each-change-gains) | | | |
 
