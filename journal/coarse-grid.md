@@ -24,8 +24,9 @@ but not the root's arithmetic. They have the first and last change only.
 | `edge`, 512 and 16,000 patches | 40.6 | 67.4 | 1.7 |
 
 With measured kernel times instead, `blob` takes 25.3 and 62.0 simulated ms, and `edge` 18.8 and 46.3: both 2.5 times as long on 2,000 nodes.
-The root's task of a cycle then took 13 ms at 16,384 patches on a loaded machine, its setups included, of which the algebraic cycle is
-about 1.3 ms. Much of the rest was work per record and per link. A table for the ghost cells and replies written in place cut it to 9.6 ms.
+The root's task of a cycle then took 11.4 ms at 16,384 patches on a loaded machine, of which the algebraic cycle is about 1.3 ms. Much of
+the rest was work per record and per link. A table for the ghost cells and replies written in place cut it to 4.3 ms. The simulation was
+not repeated after that.
 
 ## What failed: distributing the gathered level
 

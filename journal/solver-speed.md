@@ -182,7 +182,7 @@ most figures are CPU times.
 | **Library:** a smoother with explicit vectors, one call per level, and uniform coefficients in registers | ns per cell and sweep, in the cache | 2.6 | 1.7 |
 | | us per `smooth` task, with 85 patches of 64^2 per core | 20.3, 21.2 | 21.3, 20.4 |
 | **Library:** one loop updates a stored direction and its target | us per `update` task in the same runs | 38.6, 36.2 | 32.3, 31.6 |
-| **Library:** the root fills ghost cells from a table, and writes its replies in place | ms per `answer` task at 16,384 patches, one setup in 12 included | 13.1 | 9.6 |
+| **Library:** the root fills ghost cells from a table, and writes its replies in place | ms per `answer` task at 16,384 patches, over 5 solves, one run each | 11.4 | 4.3 |
 | **Example:** `edge` shares the upwind weights between components, has no division in its flux loops, and selects ghost cells | task CPU ms per step of the suite's `edge` | 1,196, 1,187, 1,189 | 1,117, 1,140, 1,059 |
 
 Before these library changes, `edge` had 1,340, 1,318 and 1,304 ms in tasks. So the library gained 10%, some of it from changes outside the
