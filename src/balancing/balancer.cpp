@@ -126,7 +126,8 @@ void Balancer::survey_own_patches() {
   survey.spawn_steps = sampler.get_spawn_steps();
   if (layouts_->sample_indices.contains(self))
     survey.costs.emplace_back(network.get_link_estimate(), members[0].worker_count);
-  NodeLoad& load = survey.nodes.at(self);
+  NodeLoad& load = survey.nodes.front();
+  load.rank = tree_.rank;
   if (const double seconds = samples.empty() ? 0 : measure_overhead_seconds() / worker_ratio; seconds > 0) {
     load.measured_overhead_seconds =
         static_cast<float>((seconds + load.finished_task_seconds) / slowness_ - load.finished_task_seconds);
@@ -139,7 +140,7 @@ void Balancer::survey_own_patches() {
             "this node's patches take {:.0f} MiB, more than --memory-budget-mib {}. Add nodes or raise the budget.",
             load.size_bytes / (1 << 20), context_.memory_budget_bytes >> 20U));
   }
-  survey_.merge_survey(std::move(survey));
+  survey_.merge_survey(survey);
 
   const Duration simulated_time = kSimulatedSampleCpuTime * samples.size() * (request_->lattices.size() + 2);
   context_.counters.steal_cpu_time +=
@@ -178,7 +179,8 @@ bool Balancer::accept_survey(std::uint64_t round, NodeId child, const Survey& su
 void Balancer::evaluate_survey() {
   Survey survey = surveys_.merge_reports(round_);
   if (survey.token_sum != kTotalToken) return skip_timer_.start(kMissingTokenTimeout);
-  charge_simulated_time(estimate_planning_time(survey.nodes.size(), survey.tiles.size()));
+  survey.index_nodes_by_rank(view_->get_size());
+  charge_simulated_time(estimate_survey_time(survey.nodes.size(), survey.tiles.size()));
   const Step step = context_.sampler.get_step();
   Plan plan = planner_->create_plan(step, std::move(survey), context_.table);
   const Step survey_step = plan.step_count == 0 ? step : context_.table.last_step + plan.step_count;

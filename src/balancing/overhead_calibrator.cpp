@@ -17,10 +17,11 @@ constexpr double kPriorStepCount = 5;
 void OverheadCalibrator::add_survey(const Survey& survey, double step_count) {
   const double decay = std::exp(-std::min(step_count / kAveragedStepCount, 0.5));
   Totals sum;
-  for (const auto& [id, load] : survey.nodes) {
+  totals_.resize(survey.nodes.size());
+  for (const NodeLoad& load : survey.nodes) {
     if (load.measured_overhead_seconds <= 0 || load.finished_task_seconds <= 0) continue;
     const double estimated_seconds = (load.finished_seconds - load.finished_task_seconds) / get_overhead_factor();
-    Totals& totals = totals_[id];
+    Totals& totals = totals_[load.rank];
     totals = {decay * totals.step_count + step_count,
               decay * totals.measured_seconds + step_count * load.measured_overhead_seconds,
               decay * totals.estimated_seconds + step_count * estimated_seconds};
@@ -32,10 +33,9 @@ void OverheadCalibrator::add_survey(const Survey& survey, double step_count) {
 
 double OverheadCalibrator::get_overhead_factor() const { return std::clamp(measured_ratio_, 1.0, kMaxOverheadFactor); }
 
-double OverheadCalibrator::estimate_excess_seconds(NodeId node) const {
-  const auto found = totals_.find(node);
-  if (found == totals_.end()) return 0;
-  const auto [step_count, measured_seconds, estimated_seconds] = found->second;
+double OverheadCalibrator::estimate_excess_seconds(Rank rank) const {
+  if (rank >= totals_.size()) return 0;
+  const auto [step_count, measured_seconds, estimated_seconds] = totals_[rank];
   return std::min(measured_ratio_, kMaxOverheadFactor) * (measured_seconds / measured_ratio_ - estimated_seconds) /
          (step_count + kPriorStepCount);
 }

@@ -34,7 +34,7 @@ class BarrierPlanner final : public Planner {
     partitioned_checksum_ = survey.id_checksum;
     MoveProblem problem{.tiles = std::move(survey.tiles)};
     for (const NodeId owner : owners_) {
-      const NodeLoad& load = survey.nodes.at(owner);
+      const NodeLoad& load = survey.nodes.at(view_->find_rank(owner).value());
       problem.nodes.push_back({.id = owner,
                                .time_factor = 1 / count_workers(*view_, owner),
                                .size_bytes = load.size_bytes,

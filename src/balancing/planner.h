@@ -32,7 +32,7 @@ class Planner {
 
   /// Its `step_count` is ignored.
   [[nodiscard]] virtual Plan create_first_plan(const TileMap& map) = 0;
-  /// `survey` is complete.
+  /// `survey` is complete, and its nodes are indexed by rank.
   [[nodiscard]] virtual Plan create_plan(Step step, Survey survey, const TileTable& table) = 0;
 };
 
@@ -43,9 +43,13 @@ struct PlannerContext {
   Step final_step;
 };
 
-/// The root's CPU time for decoding, merging and answering a survey. See journal/growing-callbacks.md.
+/// The root's CPU time for decoding, merging and answering reports that list tiles. See journal/growing-callbacks.md.
 [[nodiscard]] constexpr Duration estimate_planning_time(std::size_t node_count, std::size_t tile_count) {
   return std::chrono::nanoseconds(2000 * node_count + 1000 * tile_count);
+}
+/// The same for any survey. See journal/scale-limits.md.
+[[nodiscard]] constexpr Duration estimate_survey_time(std::size_t node_count, std::size_t tile_count) {
+  return tile_count > 0 ? estimate_planning_time(node_count, tile_count) : std::chrono::nanoseconds(600 * node_count);
 }
 
 [[nodiscard]] std::vector<std::string> list_policy_names();

@@ -1,7 +1,7 @@
 #include "balancing/survey.h"
 
 #include <algorithm>
-#include <iterator>
+#include <utility>
 
 namespace nudge {
 namespace {
@@ -191,7 +191,7 @@ void select_surplus_tiles(std::vector<TileLoad>& tiles, double surplus_seconds) 
 
 }  // namespace
 
-void Survey::merge_survey(Survey other) {
+void Survey::merge_survey(const Survey& other) {
   token_sum += other.token_sum;
   id_checksum += other.id_checksum;
   task_seconds += other.task_seconds;
@@ -200,18 +200,18 @@ void Survey::merge_survey(Survey other) {
   patch_count += other.patch_count;
   peer_count += other.peer_count;
   message_seconds += other.message_seconds;
-  spawn_steps.merge(other.spawn_steps);
-  for (const auto& [id, load] : other.nodes) {
-    const auto [known, is_new] = nodes.emplace(id, load);
-    if (is_new) continue;
-    known->second.seconds += load.seconds;
-    known->second.finished_seconds += load.finished_seconds;
-    known->second.finished_task_seconds += load.finished_task_seconds;
-    known->second.size_bytes += load.size_bytes;
+  spawn_steps.insert(other.spawn_steps.begin(), other.spawn_steps.end());
+  if (nodes.size() == 1 && other.nodes.size() == 1 && nodes[0].rank == other.nodes[0].rank) {
+    nodes[0].seconds += other.nodes[0].seconds;
+    nodes[0].finished_seconds += other.nodes[0].finished_seconds;
+    nodes[0].finished_task_seconds += other.nodes[0].finished_task_seconds;
+    nodes[0].size_bytes += other.nodes[0].size_bytes;
+  } else {
+    nodes.insert(nodes.end(), other.nodes.begin(), other.nodes.end());
   }
   for (const auto& [id, size_bytes] : other.candidate_bytes) candidate_bytes[id] += size_bytes;
-  std::ranges::move(other.tiles, std::back_inserter(tiles));
-  std::ranges::move(other.costs, std::back_inserter(costs));
+  tiles.insert(tiles.end(), other.tiles.begin(), other.tiles.end());
+  costs.insert(costs.end(), other.costs.begin(), other.costs.end());
   layouts.resize(std::max(layouts.size(), other.layouts.size()));
   for (std::size_t index = 0; index < other.layouts.size(); ++index) {
     std::vector<float>& seconds = layouts[index].sampled_seconds;
@@ -219,6 +219,12 @@ void Survey::merge_survey(Survey other) {
     std::ranges::transform(seconds, other.layouts[index].sampled_seconds, seconds.begin(), std::plus());
     layouts[index].seconds += other.layouts[index].seconds;
     layouts[index].migration_seconds += other.layouts[index].migration_seconds;
+  }
+}
+
+void Survey::index_nodes_by_rank(Rank member_count) {
+  for (const NodeLoad& load : std::exchange(nodes, std::vector<NodeLoad>(member_count))) {
+    if (load.rank < member_count) nodes[load.rank] = load;
   }
 }
 
@@ -274,7 +280,7 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
                       double finished_task_seconds) {
   const SurveyRequest& request = context.request;
   Survey survey;
-  NodeLoad& node = survey.nodes[context.self];
+  NodeLoad& node = survey.nodes.emplace_back();
   std::vector<EstimatedSample> patches;
   std::map<NodeId, double> exchange_counts;
   for (const PatchSample& sample : samples) {

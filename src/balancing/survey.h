@@ -9,6 +9,7 @@
 
 #include "balancing/load_sampler.h"
 #include "balancing/placement_benchmark.h"
+#include "collective/view.h"
 #include "routing/tile_map.h"
 #include "scheduler/cost_function.h"
 
@@ -52,6 +53,7 @@ struct TileLoad {
 };
 
 struct NodeLoad {
+  Rank rank = 0;
   float seconds = 0;           ///< Of the next step.
   float finished_seconds = 0;  ///< Of the surveyed step, whose mesh may differ.
   float finished_task_seconds = 0;
@@ -60,8 +62,8 @@ struct NodeLoad {
   float time_factor = 1;  ///< The node's elapsed time for a second of the survey.
   float size_bytes = 0;
   float memory_budget_bytes = 0;
-  NUDGE_FIELDS(seconds, finished_seconds, finished_task_seconds, measured_overhead_seconds, time_factor, size_bytes,
-               memory_budget_bytes)
+  NUDGE_FIELDS(rank, seconds, finished_seconds, finished_task_seconds, measured_overhead_seconds, time_factor,
+               size_bytes, memory_budget_bytes)
 };
 
 /// The loads under another TileMap, without the fixed costs of messages.
@@ -85,14 +87,17 @@ struct Survey {
   double patch_count = 0;
   double peer_count = 0;
   double message_seconds = 0;
-  std::set<Step> spawn_steps;  ///< See LoadSampler.
-  std::map<NodeId, NodeLoad> nodes;
+  std::set<Step> spawn_steps;   ///< See LoadSampler.
+  std::vector<NodeLoad> nodes;  ///< In any order, until index_nodes_by_rank.
   std::vector<TileLoad> tiles;
   std::vector<LayoutLoad> layouts;           ///< In the order of Layouts::maps.
   std::vector<CostFunction> costs;           ///< By the link estimates of the sampled nodes.
   std::map<NodeId, double> candidate_bytes;  ///< The size of each owner's patches under SurveyRequest::candidate_map.
 
-  void merge_survey(Survey other);
+  /// `other` is of other nodes, unless both are of the same single node.
+  void merge_survey(const Survey& other);
+  /// Afterwards `nodes[rank]` is that member's load, which is empty if it has not reported.
+  void index_nodes_by_rank(Rank member_count);
   NUDGE_FIELDS(token_sum, id_checksum, task_seconds, unlendable_seconds, marginal_loan_seconds, patch_count, peer_count,
                message_seconds, spawn_steps, nodes, tiles, layouts, costs, candidate_bytes)
 };
@@ -129,7 +134,7 @@ struct SurveyContext {
   std::function<bool(NodeId)> is_connected;
 };
 
-/// Leaves the measured overhead and the memory budget of this node's NodeLoad at zero.
+/// Leaves the rank, the measured overhead and the memory budget of this node's NodeLoad at zero.
 [[nodiscard]] Survey survey_patches(const SurveyContext& context, std::span<const PatchSample> samples,
                                     double finished_task_seconds);
 

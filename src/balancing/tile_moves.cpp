@@ -1,11 +1,14 @@
 #include "balancing/tile_moves.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
 #include <ranges>
 #include <set>
+#include <span>
+#include <tuple>
 
 #include "base/check.h"
 
@@ -15,8 +18,23 @@ namespace {
 /// The sum of the tiles of a node may differ from its load by this factor.
 constexpr double kRoundingFactor = 1.001;
 
+PatchId get_first_id(const TileLoad& tile) { return tile.patches.first; }
+
 void sort_by_id(std::vector<TileLoad>& tiles) {
-  std::ranges::stable_sort(tiles, {}, [](const TileLoad& tile) { return tile.patches.first; });
+  if (std::ranges::is_sorted(tiles, {}, get_first_id)) return;
+  // Each node lists its tiles in order, and most are adjacent. Sorting those runs is many times faster.
+  std::vector<std::span<const TileLoad>> runs;
+  for (auto begin = tiles.begin(), end = begin; end != tiles.end(); begin = end) {
+    for (++end; end != tiles.end() && end[-1].patches.last + 1 == end->patches.first;) ++end;
+    runs.emplace_back(begin, end);
+  }
+  std::ranges::stable_sort(runs, {}, [](const auto& run) { return get_first_id(run.front()); });
+  std::vector<TileLoad> sorted;
+  sorted.reserve(tiles.size());
+  for (const auto& run : runs) sorted.insert(sorted.end(), run.begin(), run.end());
+  tiles = std::move(sorted);
+  // The tile of a spawned patch may lie inside a run.
+  if (!std::ranges::is_sorted(tiles, {}, get_first_id)) std::ranges::stable_sort(tiles, {}, get_first_id);
 }
 
 /// A node while tiles are assigned.
@@ -40,6 +58,8 @@ class NodeBalances {
  public:
   explicit NodeBalances(const MoveProblem& problem) : noise_floor_seconds_(problem.noise_floor_seconds) {
     NUDGE_CHECK(!problem.nodes.empty());
+    nodes.reserve(problem.nodes.size());
+    indices_.reserve(problem.nodes.size());
     for (const MoveProblem::Node& node : problem.nodes) {
       indices_.emplace(node.id, nodes.size());
       nodes.push_back({node});
@@ -47,6 +67,9 @@ class NodeBalances {
     }
     initial_range_ = find_elapsed_range();
   }
+
+  /// The gain of a plan counts from no more than the present load of the busiest node.
+  void limit_initial_seconds() { initial_range_.max = std::min(initial_range_.max, find_elapsed_range().max); }
 
   /// Null for a node that may own no tiles.
   [[nodiscard]] NodeBalance* find_node(NodeId id) {
@@ -81,7 +104,7 @@ class NodeBalances {
   }
 
   double noise_floor_seconds_;
-  std::map<NodeId, std::size_t> indices_;
+  absl::flat_hash_map<NodeId, std::size_t> indices_;
   std::ranges::minmax_result<double> initial_range_{};
 };
 
@@ -182,8 +205,8 @@ class TileMover {
   MoveProblem problem_;
   NodeBalances balances_;
   double mean_seconds_ = 0;
-  std::map<NodeId, std::vector<const TileLoad*>> tiles_by_owner_;  ///< Largest first.
-  std::set<std::pair<double, NodeBalance*>> nodes_by_load_;        ///< Ties are in rank order.
+  absl::flat_hash_map<NodeId, std::vector<const TileLoad*>> tiles_by_owner_;  ///< Largest first.
+  std::set<std::pair<double, NodeBalance*>> nodes_by_load_;                   ///< Ties are in rank order.
   std::vector<TileAssignment> assignments_;
 };
 
@@ -201,7 +224,8 @@ std::vector<RangeOverlap> list_overlaps(const MoveProblem& problem) {
   const std::size_t node_count = problem.nodes.size();
   double range_seconds = 0;
   for (const TileLoad& tile : problem.tiles) range_seconds += tile.seconds / static_cast<double>(node_count);
-  std::map<std::pair<std::size_t, std::size_t>, RangeOverlap> overlaps;
+  std::vector<RangeOverlap> overlaps;
+  std::vector<std::size_t> last_overlap_indices(node_count, problem.tiles.size());
   double preceding_seconds = 0;
   for (std::size_t index = 0; index < problem.tiles.size(); preceding_seconds += problem.tiles[index++].seconds) {
     const NodeBalance* owner = balances.find_node(problem.tiles[index].owner);
@@ -209,14 +233,17 @@ std::vector<RangeOverlap> list_overlaps(const MoveProblem& problem) {
     const auto node_index = static_cast<std::size_t>(owner - balances.nodes.data());
     const std::size_t range_index =
         std::min(static_cast<std::size_t>(preceding_seconds / range_seconds), node_count - 1);
-    const auto overlap =
-        overlaps.try_emplace({node_index, range_index}, RangeOverlap{node_index, range_index, 0, index}).first;
-    overlap->second.seconds += problem.tiles[index].seconds;
+    std::size_t& overlap_index = last_overlap_indices[node_index];
+    if (overlap_index >= overlaps.size() || overlaps[overlap_index].range_index != range_index) {
+      overlap_index = overlaps.size();
+      overlaps.push_back({node_index, range_index, 0, index});
+    }
+    overlaps[overlap_index].seconds += problem.tiles[index].seconds;
   }
-  const auto values = std::views::values(overlaps);
-  std::vector sorted(values.begin(), values.end());
-  std::ranges::stable_sort(sorted, std::greater(), &RangeOverlap::seconds);
-  return sorted;
+  std::ranges::sort(overlaps, {}, [](const RangeOverlap& overlap) {
+    return std::tuple(-overlap.seconds, overlap.node_index, overlap.range_index);
+  });
+  return overlaps;
 }
 
 /// The node indices in the present order of their tiles. It suits small shifts, and nodes of different speeds.
@@ -275,10 +302,19 @@ MovePlan cut_ranges(MoveProblem problem) {
   for (const NodeBalance& node : nodes) fixed_seconds += node.seconds;
   for (const TileLoad& tile : problem.tiles) fixed_seconds -= tile.seconds;
   fixed_seconds = std::max(fixed_seconds, 0.0);
-  for (NodeBalance& node : nodes) {
-    node.seconds = fixed_seconds / static_cast<double>(nodes.size());
-    node.size_bytes = 0;
+  const auto remove_tiles = [&] {
+    for (NodeBalance& node : nodes) {
+      node.seconds = fixed_seconds / static_cast<double>(nodes.size());
+      node.size_bytes = 0;
+    }
+  };
+  // A patch that gathers from many others takes its messages along, so evening those out is no gain.
+  remove_tiles();
+  for (const TileLoad& tile : problem.tiles) {
+    if (NodeBalance* owner = balances.find_node(tile.owner)) owner->add_tile(tile);
   }
+  balances.limit_initial_seconds();
+  remove_tiles();
   sort_by_id(problem.tiles);
 
   double total_seconds = fixed_seconds;

@@ -21,6 +21,7 @@ struct MoveProblem {
     double lost_seconds = 0;
     /// For how many steps it has lasted. A tile moves only if it takes longer in as many steps than its move does.
     double imbalanced_step_count = kUnlimited;
+    Rank rank = 0;  ///< For the caller.
   };
 
   /// The nodes that may own tiles, in rank order. The tiles of other nodes move at any cost.

@@ -45,6 +45,20 @@ TEST_P(TileMovesTest, EqualLoadsMoveNothing) {
   EXPECT_EQ(plan_moves().migration_seconds, 0);
 }
 
+TEST_P(TileMovesTest, NewRangesGainNothingFromTheMessagesOfOneNode) {
+  add_nodes({10, 10, 10});
+  problem_.nodes[1].seconds += 30;
+  EXPECT_EQ(cut_nearest_ranges(problem_).gain_seconds, 0);
+}
+
+TEST_P(TileMovesTest, OrderOfTheTilesDoesNotMatter) {
+  add_nodes({20, 10, 3});
+  const TileMap expected_map = plan_moves().map;
+  std::ranges::rotate(problem_.tiles, problem_.tiles.begin() + 25);
+  std::swap(problem_.tiles[2], problem_.tiles[17]);
+  EXPECT_EQ(plan_moves().map, expected_map);
+}
+
 TEST_P(TileMovesTest, FillsAnEmptyNode) {
   add_nodes({20, 10, 0});
   EXPECT_THAT(plan_moves().node_seconds, ElementsAre(10, 10, 10));

@@ -36,7 +36,8 @@ class TilePlanner final : public Planner {
  public:
   explicit TilePlanner(const PlannerContext& context)
       : context_(context), layout_selector_(context.application, list_owner_shares(*context.view)) {
-    for (const NodeId owner : list_owners(*context.view)) nodes_.push_back({.id = owner, .imbalanced_step_count = 0});
+    for (const NodeId owner : list_owners(*context.view))
+      nodes_.push_back({.id = owner, .imbalanced_step_count = 0, .rank = context.view->find_rank(owner).value()});
     if (context.view->get_base_step() != Step{}) prediction_error_ = kInitialPredictionError;
   }
 
@@ -116,15 +117,15 @@ class TilePlanner final : public Planner {
     update_prediction_error(survey);
     double total_seconds = 0;
     std::size_t loaded_node_count = 0;
-    for (const auto& [id, load] : survey.nodes) {
+    for (const NodeLoad& load : survey.nodes) {
       total_seconds += load.seconds;
       loaded_node_count += load.seconds > 0 ? 1 : 0;
     }
     double total_speed = 0;
     for (MoveProblem::Node& node : nodes_) {
-      const NodeLoad& load = survey.nodes.at(node.id);
+      const NodeLoad& load = survey.nodes[node.rank];
       node.seconds = load.seconds;
-      node.time_factor = estimate_time_factor(survey, node.id);
+      node.time_factor = estimate_time_factor(survey, node.rank);
       node.size_bytes = load.size_bytes;
       node.memory_budget_bytes = load.memory_budget_bytes;
       total_speed += 1 / node.time_factor;
@@ -150,24 +151,24 @@ class TilePlanner final : public Planner {
     }
   }
 
-  [[nodiscard]] double estimate_time_factor(const Survey& survey, NodeId node) const {
-    const double excess_share = mean_seconds_ > 0 ? calibrator_.estimate_excess_seconds(node) / mean_seconds_ : 0;
-    return survey.nodes.at(node).time_factor * std::clamp(1 + excess_share, 1 / kMaxExcessFactor, kMaxExcessFactor);
+  [[nodiscard]] double estimate_time_factor(const Survey& survey, Rank rank) const {
+    const double excess_share = mean_seconds_ > 0 ? calibrator_.estimate_excess_seconds(rank) / mean_seconds_ : 0;
+    return survey.nodes[rank].time_factor * std::clamp(1 + excess_share, 1 / kMaxExcessFactor, kMaxExcessFactor);
   }
 
   /// Compares the loads of the surveyed step with those that the previous survey and its moves let expect.
   void update_prediction_error(const Survey& survey) {
     std::vector<double> ratios;
     for (const MoveProblem::Node& node : nodes_) {
-      const double seconds = survey.nodes.at(node.id).finished_seconds;
+      const double seconds = survey.nodes[node.rank].finished_seconds;
       if (node.seconds > 0 && seconds > 0)
-        ratios.push_back(seconds * estimate_time_factor(survey, node.id) / (node.seconds * node.time_factor));
+        ratios.push_back(seconds * estimate_time_factor(survey, node.rank) / (node.seconds * node.time_factor));
     }
     unpredicted_seconds_ = 0;
     if (ratios.empty() || !has_measured_tasks_) return;
     const double median_ratio = find_median(ratios);
     for (const MoveProblem::Node& node : nodes_) {
-      const double seconds = survey.nodes.at(node.id).finished_seconds - median_ratio * node.seconds;
+      const double seconds = survey.nodes[node.rank].finished_seconds - median_ratio * node.seconds;
       unpredicted_seconds_ = std::max(unpredicted_seconds_, seconds * node.time_factor);
     }
     for (double& ratio : ratios) ratio = std::abs(ratio / median_ratio - 1);
@@ -189,13 +190,13 @@ class TilePlanner final : public Planner {
   /// False if every node could hold all patches.
   [[nodiscard]] bool may_exceed_memory_budget(const Survey& survey) const {
     double total_bytes = 0;
-    for (const auto& [id, load] : survey.nodes) total_bytes += load.size_bytes;
+    for (const NodeLoad& load : survey.nodes) total_bytes += load.size_bytes;
     return total_bytes > std::ranges::min(nodes_, {}, &MoveProblem::Node::memory_budget_bytes).memory_budget_bytes;
   }
 
-  [[nodiscard]] static bool fits_memory_budgets(const Survey& survey) {
+  [[nodiscard]] bool fits_memory_budgets(const Survey& survey) const {
     return std::ranges::all_of(survey.candidate_bytes, [&](const auto& entry) {
-      return entry.second <= survey.nodes.at(entry.first).memory_budget_bytes;
+      return entry.second <= survey.nodes[context_.view->find_rank(entry.first).value()].memory_budget_bytes;
     });
   }
 
@@ -278,7 +279,7 @@ class TilePlanner final : public Planner {
     const auto child_count = static_cast<double>(find_tree_position(view, view.get_id(0)).children.size());
     return cost_.estimate_seconds({.message_count = 2 * child_count}) + kSurveySecondsPerPatch * patches_per_node_ +
            to_seconds(context_.platform.network.get_link_estimate().round_trip +
-                      estimate_planning_time(nodes_.size(), lists_tiles ? kTypicalTilesPerNode * nodes_.size() : 0));
+                      estimate_survey_time(nodes_.size(), lists_tiles ? kTypicalTilesPerNode * nodes_.size() : 0));
   }
 
   [[nodiscard]] double get_max_tile_seconds(const TileMap& map) const {
