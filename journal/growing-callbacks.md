@@ -39,7 +39,7 @@ Simulated on `fast`, one seed, before the engine's queues per worker. `campaign.
 
 So the steps stay within a factor of 2, barely. The start does not: the root sends the view and the tile table to each child.
 
-Two other goals are missed:
+Two other goals were missed, and [scale-limits](scale-limits.md) continues with them:
 
 - `campaign.toml` with patches of 8 x 8 and 32 workers should take 43 ms a step on 10,000 nodes. Steps 5 to 8 take 50 ms on 256 nodes and 55 on 2,000, where they took 49 and 51 before surveys
   were charged. The last figure of 55 also includes the end of its run. So most of the gap to the critical path of 40 ms does not come from the cluster's size. 10,000 such nodes need about 40 GB, and were not run.

@@ -27,4 +27,4 @@ The share of 1 is kept for the 8 to 13% on `steal_storm`. Within 2% of their for
 
 The explanation above was wrong. A trace of 64 nodes showed that the late chains had taken the same 40 ms in the step before, so they were predicted. They were not even chains: the two
 tasks are independent, and overlap on their owner. They ran on *thieves*, which ran the tasks of one patch one at a time on its one copy. Loans prefer the most work per byte, so they chose
-exactly these patches. A task of a patch of up to 1 MiB now runs on a further copy if the first is in use.
+exactly these patches. A task of a patch of up to 1 MiB now runs on a further copy if the first is in use. [scale-limits](scale-limits.md#the-campaign-variant) has the gain.

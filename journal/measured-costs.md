@@ -24,4 +24,4 @@ and the real runs of 12 nodes idled more than those of 3 or 4. So these figures 
 | heat | 114 | 77 | 54 | 80 | 137 | 132 | 80 | 72 |
 | Euler | 259 | 161 | 184 | 217 | 563 | 554 | 312 | 209 |
 
-The errors span -33% to +30%, and 5 of the 12 are within 15%. `benchmarks/simulator_accuracy.py` repeats the comparison, and needs an idle machine.
+The errors span -33% to +30%, and 5 of the 12 are within 15%. `benchmarks/simulator_accuracy.py` repeats the comparison, and needs an idle machine. [scale-limits](scale-limits.md#the-model) has its later figures.

@@ -65,3 +65,20 @@ carry only heartbeats. Their one message in the other direction was the first vi
 ## A question for real machines
 
 The model draws each packet's delay independently. If the late packets of real machines share a cause, such as the sender's host, mirrors gain less. Only `solver.toml` on about 500 machines can tell.
+
+## The answer
+
+On 499 one-core virtual machines, whose traffic goes through tunnels and whose speeds differ, 8 steps took these milliseconds each. The runs alternated, and every digest equalled the reference's. The newer build is aa285a6b with the
+changes of [scale-limits](scale-limits.md).
+
+| | run 1 | run 2 | run 3 | idle | tasks, ms | other CPU time, ms |
+|---|---|---|---|---|---|---|
+| d32fc89 | 2,593 | 2,871 | 3,026 | 66 to 70% | 663 to 671 | 108 to 116 |
+| radix 4 and mirrors | 2,716 | 2,736 | 2,603 | 65 to 67% | 667 to 673 | 117 to 120 |
+
+That is 1.06 times as fast by the medians, and within the range of d32fc89. So the simulated 1.16 is not confirmed. These machines were slower than those on which d32fc89 took 2,140 ms. In one run, two of them were reported with
+tasks 4.2 and 4.7 times as long as the median's, and one was the root. The runs lent 240,000 tasks or more, against 99,000 in the simulation. So the rounds probably waited for slow machines, which no route avoids. The runs were not
+traced, and nothing records whether the root turned the mirrors on.
+
+In the simulation, a round after the first step takes about 105 ms: 48 in tasks, 17 for messages and 40 idle. The first step takes 1.7 s longer than its 17 rounds would, for the census and for opening links. Without that, the 8
+steps would be 1.3 times as fast as those of d32fc89 with it. Opening links ahead of time was not tried.

@@ -3,6 +3,8 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from cluster_harness import run_nudge
 
 # The patches are tiny, so that the check of spawned ids is a large part of the storage traffic.
@@ -49,3 +51,16 @@ def test_busiest_node_grows_far_slower_than_node_count(tmp_path: Path) -> None:
     small, large = (measure_busiest_node(tmp_path, node_count) for node_count in [520, 2080])
     growth = {key: large[key] / small[key] for key in small}
     assert {key: factor for key, factor in growth.items() if factor > 2} == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root reads and cuts all tiles in one callback")
+def test_moving_tiles_does_not_block_the_root_for_longer_on_more_nodes(tmp_path: Path) -> None:
+    """The policy `barrier` lists the tiles at any cluster size. The default does so only where it expects a gain."""
+    workload, report_path = tmp_path / "workload.toml", tmp_path / "report.json"
+    workload.write_text(SPAWNING_WORKLOAD)
+    times_us = []
+    for node_count in [16, 128]:
+        run_nudge("simulate", workload, "--nodes", node_count, "--steps", 2, "--policy", "barrier", "--report",
+                  report_path)
+        times_us.append(json.loads(report_path.read_text())["commits"][-1]["longest_callback_us"]["max"])
+    assert times_us[1] < 2 * times_us[0]
