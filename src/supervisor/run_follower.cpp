@@ -6,6 +6,7 @@
 
 #include "base/history_gap.h"
 #include "client/secret.h"
+#include "consensus/marked_steps.h"
 #include "invocation/output.h"
 #include "platform/linux_process.h"
 #include "supervisor/stop_signal.h"
@@ -140,6 +141,10 @@ RunStatus RunFollower::follow_directories(const std::filesystem::path& directory
   if (stored.has_run()) {
     stored.read_commits(next_step_, print_commit_);
     status = stored.get_status();
+    // That is the end of an earlier invocation with fewer steps, so this one has never started.
+    if (status.state == RunState::kFinished && status.reason.empty() &&
+        status.committed_step < limit_final_step(final_step_, stored.get_run().variables))
+      status.state = RunState::kPaused;
   }
   if (has_ended(status.state)) return status;
   if (stop_signal_count > 0) return {RunState::kFinished, "a signal ended the nodes", status.committed_step};
