@@ -1,6 +1,6 @@
 # Two planes: the engine without the node lock
 
-**Status.** Built, except for what is under [Not built](#not-built). The caches, the loans of idle owners and the order of long chains have their own
+**Status.** Built, except for what is under [Not built](#not-built). [Targets](#targets) has the current figures. The caches, the loans of idle owners and the order of long chains have their own
 entries: [buffer-caches.md](buffer-caches.md), [idle-owner-loans.md](idle-owner-loans.md) and [long-chains.md](long-chains.md).
 
 **Problem.** A node with light kernels stops scaling at about 16 workers, and real hosts have 128 cores. Measured at d32fc89 on an idle machine with
@@ -75,7 +75,7 @@ this was the only cause: independent light patches can still be in different ste
 **Backlogs.** A stage's search for its early messages takes at most 4,096 lookups per callback. Slicing alone could livelock: a loaded part leaves the cache
 before a slow search returns to it. So a loaded part goes to its destinations directly.
 
-## Measurements
+## Measurements of the first round
 
 An idle machine with 32 cores, `benchmarks/many_core_suite.py` over TCP, cold start included. Median (range) of 3 alternating runs, in ms per step. All
 variants of a case had equal digests. *Parent* is the commit before the redesign. *Arenas* gave each worker its own malloc arena with huge pages, through a
@@ -110,12 +110,73 @@ throwaway counter.
 | ledger | due at 256 KiB. At 2 MiB, plus the output of one batch, the worker waits for the node lock and notices congestion. |
 | owners of patches | 0.8 MB, with 28,000 patches or more |
 
+## The second round: where the time goes
+
+A throwaway build recorded a timestamp at each job, sleep, socket call and hold of the node lock. The figures are from an idle machine with 32 cores. On the loaded one, the hypervisor
+took 13% of the time in stalls of milliseconds, and no timeline could be read. Percent of the workers' time, one traced run each, after the changes below:
+
+| case | ms a step | tasks' CPU | tasks preempted by I/O threads | visits, less their tasks | bookkeeping, reports, lock waits | idle | node lock held |
+|---|---|---|---|---|---|---|---|
+| `campaign` | 852 | 94.6 | 1.6 | 0.5 | 0.6 | 2.3 | 3 |
+| `drift` | 285 | 87.1 | 5.4 | 1.3 | 1.9 | 3.2 | 7 |
+| `uniform` | 116 | 87.4 | 4.2 | 2.6 | 3.8 | 0.6 | 14 |
+| `solver`, with a busy host | 809 | 82.4 | 4.2 | 1.4 | 2.7 | 8.1 | 10 |
+| `strong_scaled` | 42.7 | 65.1 | 8.6 | 3.0 | 3.6 | 15.8 | 18 |
+| `blob` | 40.3 | 19.3 | | 27 | 9.2 | 44.5 | 28 |
+| `heat` | 29.4 | 3.9 | | 47 | 12.6 | 36.6 | 47 |
+| heat 16^3, 28 workers | 4.8 | 21.0 | | 55 | 13.9 | 10.0 | 41 |
+| tasks of 5 us, 28 workers | 10.6 | 40.1 | | 23 | 22.4 | 14.2 | 38 |
+
+- **The heavy cases lose most to storage.** The link and disk threads have no cores of their own, and hashing and compressing are in the visits. In a `perf` profile of `uniform`, those threads and the
+  event loop have 9% of all samples.
+- **`heat` is idle for its copies.** Its 2 link threads are busy for 132% of the time together, and the first 2 of its 30 steps take 146 of 881 ms.
+- **`blob` waits for its critical path,** 32 times per worker and step. Lock waits are 2% of its time, and polling for hops gained 3 to 6%.
+- **Most of the node lock's time is in long holds,** which are work per step: of the 41% with 16^3 heat, 23 points are in holds of over 0.2 ms, and 8 in holds of under 20 us. By a profile they append the step's ids
+  to its summary, encode records, survey the patches and collect 29 ledgers. All of that is 1.5% of the workers' CPU time, so a lock that is held for 5% would have to lose 7/8 of it.
+
+Medians of 2 or 3 alternating runs on the idle machine, in ms a step:
+
+| change | without | with | verdict |
+|---|---|---|---|
+| **Groups** and **delegated reports**, together | `uniform` 125.5, `solver` 715, `heat` 34.5, `blob` 47.2, 16^3 heat 4.9, 5 us 14.2 | 121.5, 700, 31.8, 46.1, 5.2, 14.5 | Kept. Only the first two gains exceed the spread. They were not measured apart. |
+| Pinned workers **poll for 2 ms**, not 0.2 | `blob` 46.1, `solver` 700 | 42.9, 685 | Kept. |
+| The same, and 0.3 ms for a safe point, a later build | `blob` 42.7, 5 us 10.6 | 40.3, 10.2 | Kept. |
+| The load of inline patches comes from a **sample** of 512 | 5 us 10.4 | 10.2 | Kept. The full walk prefetches in both. |
+| Initial patches are **admitted in slices**, not by one job each | `heat` 29.6 (29.0 to 31.2) | 29.6 (27.9 to 29.7) | Kept. It takes the jobs of a start from 3,400 to 750 per node, but gains no time beyond the spread. |
+| Mailboxes and finished ranges **reserve** their capacity | `heat` 28.0, `blob` 42.0 | 29.6, 40.3 | Kept for machines with slow page faults, see below. No gain here. |
+| mimalloc 2.0.9 in place of glibc's heap | 16^3 heat 4.9, 5 us 10.2, `heat` 29.6, `blob` 40.3 | 4.9, 11.0, 28.8, 43.6 | Not adopted. |
+| Workers bound to the node's cores, not to one each, so that they can evade an I/O thread | `strong_scaled` 41.1, `uniform` 121.5, `blob` 46.1 | 43.1, 124.2, 44.9 | Not adopted. It gained nothing without polling either. |
+| Tasks of up to 0.5 ms run inline | `uniform` 121.5 | 123.9 | Not adopted. |
+
+Tasks of 5 us went from 14.5 to 10.2 ms between the two series, which ran on different machines and differ by other changes too. The rows above explain only 0.6 ms of that.
+
+**Groups** replace the planned link groups with their own locks. A worker encodes the remote halos of a batch into one `MessageGroup` per peer and step, and joins payloads under 4 KiB while they are in its cache. The
+router retains and batches whole groups, and the bytes on the wire are the same. So no serial or mark had to be split by group. A group names its recipient, so the first tile table of an epoch collects the ledgers before it applies.
+1,200 seeds of the fault campaign did not notice when that line was removed, so `UnreportedHaloTest` constructs the race.
+
+**Delegated reports.** A worker that has another job waits 20 us for the node lock, and then leaves its ledger to the event loop. Before, it slept on the lock, and the sleepers woke one after another: on the loaded machine
+such waits were 10 to 26% of `uniform`. The fault campaign simulates that contention in 70% of its seeds.
+
+**A convoy through malloc.** Context switches with their stacks showed workers blocked in `free` while they held a patch's lock: a mailbox had grown, and its old array belonged to the arena of a worker that was in a page fault
+inside `malloc`. On a virtual machine that maps its memory lazily, a huge page took up to 10 ms. Those waits were 310 ms of a node's first 8 steps of `heat`.
+
+**Inline patches.** One task beyond the limit used to send a patch to the ready queue for its next step, and a solver's patch has thousands, of which one is always interrupted. The mean weighted by time failed too, because
+a stall of 5 ms dominates it. Now long tasks may take a third of the time, and a new patch is judged after 32 tasks.
+
 ## Not built
 
-- **Link groups.** Retaining, compressing, encoding and decoding remote halos still hold the node lock, per message. So does `Storage::write_record`,
-  per record. The design is a `LinkGroup` with `RetainedTraffic`, `RouteBatcher` and `BatchCompressor` under its own lock, for each 8 to 16 workers, with serials
-  and `DeliveryTracker` marks per group.
-- **Reused stage graphs.** `build_stage` may depend on the step, so this needs a promise of the application, such as `StageBuilder::try_reuse(key)`. Building
-  graphs was 3% of the profile above, so the tables of `RunningTask` and `InputGuard` would have to be cached with them.
-- **Slices for the remaining walks.** `set_tile_table` looks at every gated activation, and `list_admitted` sorts all patches in each epoch.
-- **Planted faults for the races,** such as a worker that sleeps without a second look at the queues. They need a test that fails reliably.
+- **Reused stage graphs.** Building them is under 2% of the profiles of 16^3 heat and of 5 us tasks, whose largest items are the first loads of a patch's data. It would need a new promise of the application.
+- **Records and received halos off the lock.** Passing records to storage is a tenth of the workers' time under the lock, and received halos hold it for 0.2 to 5% of the time. Neither alone changes the result.
+- **Slices for the remaining walks.** See [the patch with very many children](bugs/engine/patch-with-very-many-children.md).
+
+## Targets
+
+| target | measured | cause of the gap | tried against it |
+|---|---|---|---|
+| 16^3 heat on 28 workers 3.3 times as fast | **Met:** 4.9 ms (4.8 to 4.9) against 18.0 (15.7 to 21.9), on nodes of 28, 1 and 1 workers | The first table's 10.2 ms had one node own all patches. Against that figure the gain is 2.1x. | |
+| node lock held under 5% | 41%, and workers wait for it 2.2% of their time | work per step, see above | groups, delegation, the sample |
+| 5 us tasks 50% efficient | 41% (41 to 42) | 22% bookkeeping and waits, 23% visits, 14% idle. The event loop holds the lock for 16% of the time in holds of over 1 ms: the start, surveys and the end of 100 steps. | the same, polling, mimalloc |
+| `campaign`, `drift`, `uniform`, `solver` 97, 95, 95, 94% in tasks | 94, 87, 87 and 82%. `solver` had 86 to 87% over 3 steps on a quiet host. | I/O threads and visits take 2.1, 6.7, 6.8 and 5.6%. `solver` also waits 6% for its sums. | delegation, polling, unbound workers, inline tasks |
+| one-worker nodes no slower than d32fc89 | 12 nodes: heat 13.9 against 14.8 ms, `uniform` 117.6 against 118.0. **`solver` is slower,** 566 (549 to 575) against 523 (512 to 526) over its first 2 steps. | Unknown. The simulator gives equal times, and the loaded machine was too noisy to find the commit. | |
+| no callback over 50 ms | 430 ms with 400,000 patches on one node | walks over all patches | limits on record groups and on the walk of a tile table |
+| ThreadSanitizer with kills, regrids and loans, and digests with 128 workers | No report in `tests/test_sanitized_cluster.py`, nor in 3 pinned runs with 2 kills each. All digests were equal. | | |
