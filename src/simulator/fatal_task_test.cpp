@@ -1,5 +1,6 @@
 // Tasks that end the process that runs them. All times are virtual.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lending/borrower.h"
 #include "simulator/checkers/expected_run.h"
@@ -19,10 +20,13 @@ class FatalTaskRun final : ClusterObserver {
  public:
   using TaskPredicate = std::function<bool(const TaskContext&)>;
 
-  /// With `failure_death_count`, one more node fails after the task has ended that many.
+  /// With `failure_death_count`, one more node fails after the task has ended that many. With `awaits_backup`, the
+  /// first execution ends its node only when the second one begins.
   FatalTaskRun(const std::string& policy, std::uint64_t seed, TaskPredicate is_fatal,
-               std::size_t failure_death_count = 0)
-      : is_fatal_(std::move(is_fatal)), cluster_(*application_, create_options(policy, seed)) {
+               std::size_t failure_death_count = 0, bool awaits_backup = false)
+      : is_fatal_(std::move(is_fatal)),
+        awaits_backup_(awaits_backup),
+        cluster_(*application_, create_options(policy, seed)) {
     cluster_.add_observer(*this);
     cluster_.start_nodes();
     if (failure_death_count > 0) cut_power_after(failure_death_count, seed);
@@ -65,7 +69,12 @@ class FatalTaskRun final : ClusterObserver {
     const auto run_task = [this, &machine](const Application& inner, TaskContext& task) {
       if (is_fatal_(task)) {
         copy_death_count_ += is_running_task_copy() ? 1 : 0;
-        machine.kill();
+        if (std::exchange(awaits_backup_, false)) {
+          (waiting_machine_ = &machine)->pause();
+        } else {
+          if (waiting_machine_ != nullptr) waiting_machine_->kill();
+          machine.kill();
+        }
       }
       inner.run_task(task);
     };
@@ -74,6 +83,8 @@ class FatalTaskRun final : ClusterObserver {
   }
 
   TaskPredicate is_fatal_;
+  bool awaits_backup_;
+  Machine* waiting_machine_ = nullptr;
   std::size_t copy_death_count_ = 0;
   bool has_double_loss_ = false;
   std::shared_ptr<const Application> application_ =
@@ -117,6 +128,17 @@ TEST(FatalTask, IsNamedAndEndsAtMostFourNodesAndABackup) {
                                              selector.get_patch(), kFatalStep)));
     }
   }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(FatalTask, EndsAtMostFourNodesAlthoughItRunsAsABackup) {
+  std::size_t max_dead_count = 0;
+  for (const bool awaits_backup : {false, true}) {
+    TaskSelector selector(true);
+    FatalTaskRun run("shuffle", 2, std::bind_front(&TaskSelector::is_selected, &selector), 0, awaits_backup);
+    max_dead_count = std::max(max_dead_count, run.count_dead_nodes());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_dead_count, 4U), "max_dead_count");
 }
 
 TEST(FatalTask, IsNamedAlthoughAnotherNodeFailsMeanwhile) {
