@@ -82,6 +82,11 @@ The cause is in the solvers' gathering patches. On a loaded machine, the coarse 
 moves. That gains only 2% on `blob`, and 5% on 64 and 256 nodes of `edge`. There `--policy none` is still 13 to 20% faster over the first 6 steps, because each failed search for moves blocks the root. A survey knows only
 the neighbors of a patch's first stage, so it overestimates the messages of such programs.
 
+## `drift` and `uniform`
+
+On 3 nodes of 10 workers with `diskless` and no fitted overhead, their workers idle for 2.5% and 0.7% of the time, and no tile moves. The other 7 to 8% outside tasks are CPU time. So a better balance could gain that little,
+and nothing was changed.
+
 ## Surveys
 
 The loads of a survey were a map by node id, and so were the planner's tables. They are now arrays by rank. Tiles are sorted as runs, which with hash tables took the two searches for moves from 360 to 180 ms for 10,000 nodes of 32
@@ -106,6 +111,8 @@ declines to list tiles. At the trial price it listed them, and the longest callb
 | one group for all loans | `test_busiest_node_grows_far_slower_than_node_count` | fails: the reductions' bytes grow 3.8-fold |
 | health samples are not filtered | the same | fails: the longest callback grows 2.5-fold |
 | mirrors always, or never | `MirrorTest.AreUsedOnlyOnASlowNetwork` | fails for each |
+| a thief has one copy of a patch | `LoanTest.ThiefRunsTheTasksOfOnePatchOnSeveralWorkers` | fails |
+| an overdue halo starts no probe | `HaloLinkTest.DeadPathIsBypassedBeforeTheLinkTimesOut` | fails |
 | partial results survive a change of members | `MirrorTest.ResultsSurviveTheLossOfHeadsAndMirrors` | **passes**. Whether that fault can change a result was not established. |
 | the lookup sends all ids to the root | `test_storage_traffic_of_busiest_node_does_not_grow_with_node_count` | **passes**, with identical traffic, so its workload forwards no id |
 
