@@ -252,7 +252,8 @@ void SimulatedCpu::run_job(Worker& worker, Job& job) {
   JobProgress& progress = worker.progress;
   worker.job_cpu_time = Duration::zero();
   job.prepare();
-  for (bool has_part = true; has_part;) {
+  // A job that abort_blocked_jobs has resumed must not go on to its other tasks.
+  for (bool has_part = true; has_part && !is_halted_;) {
     const bool is_measured = job.is_measured();
     progress.is_batched &= !is_measured;
     const SimulatedTimeScope body;
