@@ -133,8 +133,9 @@ TEST(KrylovSolve, NeedsOneReductionPerIterationAndLeavesNoMessageUnreceived) {
     const RecordingSimulation simulation(program.simulation);
     const double iteration_count = get_count(run_simulation(simulation, 2).back(), program.iterations);
     EXPECT_GT(iteration_count, 10);
-    // The others are the first and the last residual, the count of iterations, and the election of the solver's root.
-    EXPECT_EQ(simulation.rounds.size(), iteration_count + (is_preconditioned ? 4 : 3)) << is_preconditioned;
+    // The others are the first and the last residual, and the count of iterations. The preconditioner adds the election
+    // of its root, and the step's check for a change of the mesh.
+    EXPECT_EQ(simulation.rounds.size(), iteration_count + (is_preconditioned ? 5 : 3)) << is_preconditioned;
     EXPECT_EQ(simulation.sent_messages.size(), simulation.received_messages.size()) << is_preconditioned;
   }
 }
