@@ -58,6 +58,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [tree-aggregator](tree-aggregator.md): one mechanism for all reports up the tree.
 - [reduction-latency](reduction-latency.md): radix, mirrors and recursive doubling.
 - [growing-callbacks](growing-callbacks.md): what still grew with the cluster on the root.
+- [scale-limits](scale-limits.md): what limits large clusters of many-worker nodes.
 
 ## Membership and recovery
 
@@ -76,6 +77,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [racks](racks.md): nested failure domains.
 - [unattended-nodes](unattended-nodes.md): restarting dead nodes, and leaving a pause.
 - [control-robustness](control-robustness.md): four gaps in the control plane's fault model.
+- [typed-variables](typed-variables.md): a type for each variable of the log.
 - [membership-structure](membership-structure.md): injectable timeouts and the phases of shutdown.
 
 ## Storage and the archive
@@ -84,6 +86,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [storage-write-path](storage-write-path.md): the CPU cost of storing every step.
 - [replication-timing](replication-timing.md): when a step's copies are sent.
 - [commit-pipeline](commit-pipeline.md): the roofline of a commit, and a design that overlaps it with the next step.
+- [commit-costs](commit-costs.md): the CPU time of a committed byte.
 - [disk-queues](disk-queues.md): several disk queues, and prompt deletion.
 - [diskless-hosts](diskless-hosts.md): data directories in RAM.
 - [compression](compression.md): compressing the copies.
@@ -121,6 +124,8 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 - [mesh-geometry](mesh-geometry.md): anisotropic patches, connections and boundary kernels.
 - [mesh-data-path](mesh-data-path.md): where the time goes in real kernels.
 - [mesh-staging](mesh-staging.md): three ways to give a kernel its ghost cells.
+- [stencil-limits](stencil-limits.md): what limits heat and Euler against AMReX, and staging by tile.
+- [subcycle-stages](subcycle-stages.md): Runge-Kutta stages in a subcycle.
 - [cell-tables](cell-tables.md): slopes once per cell, and a second copy of kernels for AVX2.
 - [field-rules](field-rules.md): chosen corners, labels, and several updates in a subcycle.
 - [patch-data](patch-data.md): one interface for all that a patch stores.
