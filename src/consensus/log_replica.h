@@ -115,10 +115,10 @@ class LogReplica {
   std::function<void()> on_change_;
   LogFile file_;
   bool is_file_of_server_ = false;
-  LogIndex written_index_ = 0;          ///< The end of the last write that was started.
-  std::uint64_t truncation_count_ = 0;  ///< Of the writes that superseded entries of earlier ones.
-  std::uint64_t appended_bytes_ = 0;    ///< Since the file was last replaced.
-  std::uint64_t snapshot_bytes_ = 0;    ///< With which it was replaced.
+  LogIndex written_index_ = 0;                 ///< The end of the last write that was started.
+  std::uint64_t truncation_count_ = 0;         ///< Of the writes that superseded entries of earlier ones.
+  std::uint64_t appended_bytes_ = 0;           ///< Since the file was last replaced.
+  std::uint64_t snapshot_bytes_ = 0;           ///< With which it was replaced.
   std::optional<TimePoint> first_error_time_;  ///< Of the writes since the last one that was synced.
   std::optional<TimePoint> first_stall_time_;  ///< Since which Disk::is_stalled has held.
   std::unique_ptr<RaftCore> core_;

@@ -57,7 +57,8 @@ void FailureDetector::update_peers(const ReplicatedState& state) {
                                                                         : Duration{};
     peers_.emplace(id, Peer{clock_.get_time(), extra_timeout});
     // A new member sends no heartbeats until it has the state.
-    if (is_state_large && extra_timeout > Duration{}) polled_until_[id] = clock_.get_time() + timeouts_.get_state_transfer_timeout();
+    if (is_state_large && extra_timeout > Duration{})
+      polled_until_[id] = clock_.get_time() + timeouts_.get_state_transfer_timeout();
     if (former && has_vacancy(former->get_view(), *members_->find_member(id)))
       rejoin_times_.emplace(id, clock_.get_time());
   }
