@@ -134,7 +134,8 @@ These were tried for the first time, and passed:
 - Solves on 1,200 to 2,500 patches, and 20,000 patches per node.
 - Traces between faults, and deadlock reports with 40 workers per node.
 - Under Slurm: a tree topology with a lost host, two NUMA domains from a mock `lscpu`, and a diskless job with two reboots and a requeue. The machine has one NUMA domain, so no binding was observed.
-- 24 runs with marked steps under kills, stops and resumes from the archive, and 40 imports of exported meshes.
+- 23 runs with marked steps under kills, stops and resumes from the archive.
+- 28 of 40 imports of exported meshes. Eleven others showed the two cases below, and one compared a solver's guess, which is not imported.
 - Six runs of `19b76c55`, which were read, pruned and continued.
 
 | finding | how it showed | state |
