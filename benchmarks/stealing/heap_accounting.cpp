@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "base/large_block_pool.h"
 #include "simulator/heap_account.h"
 
 namespace {
@@ -31,3 +32,7 @@ void operator delete(void* memory) noexcept {
 }
 
 void operator delete(void* memory, std::size_t /*size_bytes*/) noexcept { operator delete(memory); }
+
+void* nudge::allocate_large_block(std::size_t size_bytes) { return ::operator new(size_bytes); }
+
+void nudge::release_large_block(void* memory, std::size_t /*size_bytes*/) noexcept { ::operator delete(memory); }

@@ -23,12 +23,6 @@ constexpr std::size_t kMinPooledBlockBytes = std::size_t{8} << 20U;
 
 thread_local BufferCache* thread_cache = nullptr;
 
-/// It is never destroyed, because static objects may hold buffers.
-LargeBlockPool& get_large_block_pool() {
-  static auto* const kPool = new LargeBlockPool(4 * kMinPooledBlockBytes);
-  return *kPool;
-}
-
 /// There are 8 size classes between two powers of two, and none is narrower than 16 bytes.
 std::size_t get_class_shift(std::size_t size_bytes) { return std::max<std::size_t>(std::bit_width(size_bytes), 8) - 4; }
 
@@ -67,7 +61,7 @@ std::size_t BufferCache::round_size(std::size_t size_bytes) {
 }
 
 void* BufferCache::allocate_memory(std::size_t size_bytes) {
-  if (size_bytes >= kMinPooledBlockBytes) return get_large_block_pool().allocate_memory(size_bytes);
+  if (size_bytes >= kMinPooledBlockBytes) return allocate_large_block(size_bytes);
   if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator new(size_bytes);
   FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
   if (head == nullptr) return ::operator new(size_bytes);
@@ -79,7 +73,7 @@ void* BufferCache::allocate_memory(std::size_t size_bytes) {
 }
 
 void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept {
-  if (size_bytes >= kMinPooledBlockBytes) return get_large_block_pool().release_memory(memory, size_bytes);
+  if (size_bytes >= kMinPooledBlockBytes) return release_large_block(memory, size_bytes);
   if (thread_cache == nullptr || size_bytes > std::min(kMaxCachedBlockBytes, thread_cache->capacity_bytes_))
     return ::operator delete(memory);
   // Otherwise sizes that are no longer in use could fill the cache for good.

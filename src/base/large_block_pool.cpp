@@ -13,8 +13,23 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxPooledBlockCount = 64;
+constexpr std::size_t kMinProcessPoolBytes = std::size_t{32} << 20U;
+
+/// It is never destroyed, because static objects may hold buffers.
+LargeBlockPool& get_large_block_pool() {
+  static auto* const kPool = new LargeBlockPool(kMinProcessPoolBytes);
+  return *kPool;
+}
 
 }  // namespace
+
+[[gnu::weak]] void* allocate_large_block(std::size_t size_bytes) {
+  return get_large_block_pool().allocate_memory(size_bytes);
+}
+
+[[gnu::weak]] void release_large_block(void* memory, std::size_t size_bytes) noexcept {
+  get_large_block_pool().release_memory(memory, size_bytes);
+}
 
 LargeBlockPool::LargeBlockPool(std::size_t min_capacity_bytes) : min_capacity_bytes_(min_capacity_bytes) {
   // So that release_memory allocates nothing.

@@ -40,4 +40,9 @@ class LargeBlockPool {
   std::size_t used_bytes_ = 0;
 };
 
+// These use the pool of the process. They are weak symbols, so that a program which replaces operator new to count its
+// allocations can replace them too.
+[[nodiscard]] void* allocate_large_block(std::size_t size_bytes);
+void release_large_block(void* memory, std::size_t size_bytes) noexcept;
+
 }  // namespace nudge
