@@ -82,3 +82,16 @@ traced, and nothing records whether the root turned the mirrors on.
 
 In the simulation, a round after the first step takes about 105 ms: 48 in tasks, 17 for messages and 40 idle. The first step takes 1.7 s longer than its 17 rounds would, for the census and for opening links. Without that, the 8
 steps would be 1.3 times as fast as those of d32fc89 with it. Opening links ahead of time was not tried.
+
+## Small clusters lose with radix 4
+
+`solver.toml` on one-worker nodes of one idle machine was slower than at d32fc89: 715 (705 to 720) against 687 (684 to 691) ms a step on 12 nodes, and 783 (780 to 791) against
+767 (753 to 768) on 24. `uniform` and `drift` were equal. The cause is the radix. One commit with only `kReductionRadix` changed gave, in 3 alternating runs:
+
+| nodes | radix 4 | radix 16 |
+|---|---|---|
+| 4 | 743 (742 to 750) | 743 (736 to 753) |
+| 12 | 725 (717 to 733) | 697 (689 to 707) |
+| 24 | 800 (798 to 804) | 771 (770 to 781) |
+
+The options above were compared only from 256 nodes on. Choosing the radix by the size of the view should remove the loss. It is not built, and the crossover is not measured.

@@ -177,6 +177,6 @@ a stall of 5 ms dominates it. Now long tasks may take a third of the time, and a
 | node lock held under 5% | 41%, and workers wait for it 2.2% of their time | work per step, see above | groups, delegation, the sample |
 | 5 us tasks 50% efficient | 41% (41 to 42) | 22% bookkeeping and waits, 23% visits, 14% idle. The event loop holds the lock for 16% of the time in holds of over 1 ms: the start, surveys and the end of 100 steps. | the same, polling, mimalloc |
 | `campaign`, `drift`, `uniform`, `solver` 97, 95, 95, 94% in tasks | 94, 87, 87 and 82%. `solver` had 86 to 87% over 3 steps on a quiet host. | I/O threads and visits take 2.1, 6.7, 6.8 and 5.6%. `solver` also waits 6% for its sums. | delegation, polling, unbound workers, inline tasks |
-| one-worker nodes no slower than d32fc89 | 12 nodes: heat 13.9 against 14.8 ms, `uniform` 117.6 against 118.0. **`solver` is slower,** 566 (549 to 575) against 523 (512 to 526) over its first 2 steps. | Unknown. The simulator gives equal times, and the loaded machine was too noisy to find the commit. | |
+| one-worker nodes no slower than d32fc89 | 12 nodes: heat 13.9 against 14.8 ms, `uniform` 117.6 against 118.0. **`solver` is slower,** 566 (549 to 575) against 523 (512 to 526) over its first 2 steps. | The [radix of the reductions](reduction-latency.md#small-clusters-lose-with-radix-4). | |
 | no callback over 50 ms | 430 ms with 400,000 patches on one node | walks over all patches | limits on record groups and on the walk of a tile table |
 | ThreadSanitizer with kills, regrids and loans, and digests with 128 workers | No report in `tests/test_sanitized_cluster.py`, nor in 3 pinned runs with 2 kills each. All digests were equal. | | |

@@ -123,6 +123,7 @@ class PlotfileReader final : public ArrayFile {
 
   [[nodiscard]] std::vector<Index> list_level_shapes() const override {
     std::vector<Index> shapes;
+    shapes.reserve(header_.domains.size());
     for (const Box& domain : header_.domains) shapes.push_back(translate_box(domain, domain.lower, -1).upper);
     return shapes;
   }
