@@ -79,7 +79,8 @@ priority of the builds and the process per seed. An earlier run of the end-to-en
 | 263 of 710 clang-tidy results, and part of the objects | builds and tests of other checkouts | 993 s |
 | 385 of 713, and part of the objects | little | 779 s, with [one failed test](bugs/archive/stop-before-the-first-commit.md) |
 
-The linters ended last in both. A run with empty caches and `make check` have not been timed.
+The linters ended last in both. A run on a fresh machine took 1,135 s, the installation of packages included, so the goal of 15 minutes is missed with empty caches.
+`make check` has not been timed.
 
 ## Not done
 

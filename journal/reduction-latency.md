@@ -94,4 +94,4 @@ steps would be 1.3 times as fast as those of d32fc89 with it. Opening links ahea
 | 12 | 725 (717 to 733) | 697 (689 to 707) |
 | 24 | 800 (798 to 804) | 771 (770 to 781) |
 
-The options above were compared only from 256 nodes on. Choosing the radix by the size of the view should remove the loss. It is not built, and the crossover is not measured.
+The simulator had predicted the opposite for 24 nodes with a network between them. Choosing the radix by the size of the view and the cost of a message should remove the loss. It is not built, and the crossover is not measured.
