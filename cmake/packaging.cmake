@@ -15,7 +15,8 @@ install(DIRECTORY docs/ TYPE DOC)
 install(EXPORT nudgeTargets NAMESPACE nudge:: DESTINATION ${config_directory})
 configure_package_config_file(cmake/nudgeConfig.cmake.in nudgeConfig.cmake
     INSTALL_DESTINATION ${config_directory} PATH_VARS CMAKE_INSTALL_INCLUDEDIR)
-write_basic_package_version_file(nudgeConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# Programs that request an earlier minor version still compile.
+write_basic_package_version_file(nudgeConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/nudgeConfig.cmake ${PROJECT_BINARY_DIR}/nudgeConfigVersion.cmake
     cmake/dependencies.cmake cmake/fortran.cmake cmake/fortran_flags.cmake DESTINATION ${config_directory})
 

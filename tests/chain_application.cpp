@@ -48,7 +48,7 @@ class ChainApplication final : public Application {
     builder.add_task(kSend, 0, TaskKind::kCommunication).reads(0, kValueRange);
     if (has_next_patch(stage)) builder.sends(stage.patch + 1, stage.stage_index);
     if (has_reductions()) builder.contributes(stage.stage_index, ReductionOperator::kMax, Lifetime::kStep);
-    builder.add_task(kUpdate).writes(0, kValueRange);
+    builder.add_task(kUpdate).writes(0, {0, get_parameter("written_bytes")});
     for (const std::uint64_t tag : list_received_tags(stage)) builder.receives(stage.patch - 1, tag);
     if (has_reductions()) builder.awaits({stage.step, stage.stage_index});
   }
@@ -102,6 +102,9 @@ class ChainApplication final : public Application {
       value += view_as<std::uint64_t>(task.receive(stage.patch - 1, tag)).back();
     if (has_reductions())
       value += static_cast<std::uint64_t>(task.get_reduction({stage.step, stage.stage_index}).back());
+    if (get_parameter("written_bytes") > kValueRange.size)
+      write_random_words(
+          task, get_parameter("has_equal_patches") != 0 ? stage.step.value : value ^ (stage.patch.value << 48U));
     if (stage.step.value == get_parameter("zero_division_step")) {
       const volatile double zero = 0;
       value += 1 / zero > 0 ? 1 : 0;
@@ -109,11 +112,23 @@ class ChainApplication final : public Application {
     if (!has_next_patch(stage)) std::this_thread::sleep_for(std::chrono::microseconds(get_parameter("last_task_us")));
   }
 
+  /// Every 64th chunk is incompressible, and the words of the others have `random_bit_count` bits.
+  void write_random_words(TaskContext& task, std::uint64_t state) const {
+    constexpr std::size_t kChunkWordCount = 8192;
+    const std::uint64_t shift = 64 - get_parameter("random_bit_count");
+    const auto words = view_as<std::uint64_t>(task.write_block(0, {0, get_parameter("written_bytes")}));
+    for (std::size_t index = 1; index < words.size(); ++index) {
+      state = 6364136223846793005U * state + 1;
+      words[index] = (state ^ (state >> 32U)) >> (index / kChunkWordCount % 64 == 63 ? 0 : shift);
+    }
+  }
+
   std::map<std::string, std::uint64_t> parameters_{
       {"step_count", 3},        {"round_count", 1},       {"patch_count", 6},   {"patch_bytes", 8},
       {"large_patch_count", 0}, {"large_patch_bytes", 0}, {"message_bytes", 8}, {"reduced_value_count", 0},
       {"initializer_ms", 0},    {"last_task_us", 0},      {"has_traps", 0},     {"zero_division_step", 0},
-      {"has_sse_traps", 0},     {"has_backlog", 0}};
+      {"has_sse_traps", 0},     {"has_backlog", 0},       {"written_bytes", 8}, {"random_bit_count", 64},
+      {"has_equal_patches", 0}};
 };
 
 }  // namespace

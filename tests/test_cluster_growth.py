@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -33,24 +34,43 @@ def test_storage_traffic_of_busiest_node_does_not_grow_with_node_count(tmp_path:
     assert measure_peak_storage_bytes(tmp_path, 128) < 2 * measure_peak_storage_bytes(tmp_path, 16)
 
 
-def measure_busiest_node(directory: Path, node_count: int) -> dict[str, float]:
-    """Returns the figures of the steps after the first commit, which excludes the start of the cluster."""
+@pytest.fixture(scope="module")
+def balanced_reports(tmp_path_factory: pytest.TempPathFactory) -> list[dict[str, Any]]:
+    """Of two clusters that have several groups for loans, and filter their health samples.
+
+    The node counts are squares, so each node has exactly one patch, and neither cluster lists its tiles.
+    """
+    directory = tmp_path_factory.mktemp("balanced")
     workload, report_path = directory / "workload.toml", directory / "report.json"
     workload.write_text(REDUCING_WORKLOAD)
-    run_nudge("simulate", workload, "--nodes", node_count, "--steps", 5, "--threads", 1, "--report", report_path)
-    report = json.loads(report_path.read_text())
+    reports = []
+    for node_count in [23**2, 46**2]:
+        run_nudge("simulate", workload, "--nodes", node_count, "--steps", 5, "--threads", 1, "--report", report_path)
+        reports.append(json.loads(report_path.read_text()))
+    return reports
+
+
+def measure_busiest_node(report: dict[str, Any]) -> dict[str, float]:
+    """The totals are those after the first commit, which excludes the start of the cluster."""
     first, last = report["commits"][0], report["commits"][-1]
-    return {"longest_callback_us": last["longest_callback_us"]["max"],
-            **{key: last[key]["max"] - first[key]["max"] for key in ["sent_bytes", "runtime_cpu_us"]},
+    return {**{key: last[key]["max"] - first[key]["max"] for key in ["sent_bytes", "runtime_cpu_us"]},
             **{protocol: report["traffic"][protocol]["sent_bytes_per_step"]["max"]
-               for protocol in ["reduction", "health"]}}
+               for protocol in ["reduction", "health", "migration"]}}
 
 
-def test_busiest_node_grows_far_slower_than_node_count(tmp_path: Path) -> None:
-    """Both clusters have several groups for loans, and filter their health samples."""
-    small, large = (measure_busiest_node(tmp_path, node_count) for node_count in [520, 2080])
+def test_busiest_node_grows_far_slower_than_node_count(balanced_reports: list[dict[str, Any]]) -> None:
+    small, large = map(measure_busiest_node, balanced_reports)
     growth = {key: large[key] / small[key] for key in small}
-    assert {key: factor for key, factor in growth.items() if factor > 2} == {}
+    assert {key: factor for key, factor in growth.items() if not 1 / 2 <= factor <= 2} == {}
+    # The longest callback includes the start, which grows. No later one may exceed it.
+    commits = balanced_reports[1]["commits"]
+    assert commits[-1]["longest_callback_us"]["max"] == commits[0]["longest_callback_us"]["max"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root plans an epoch for all nodes in one callback")
+def test_new_epoch_does_not_block_the_root_for_longer_on_more_nodes(balanced_reports: list[dict[str, Any]]) -> None:
+    small, large = (report["commits"][0]["longest_callback_us"]["max"] for report in balanced_reports)
+    assert large < 2 * small
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root reads and cuts all tiles in one callback")

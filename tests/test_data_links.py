@@ -37,7 +37,11 @@ def test_large_steps_survive_a_kill_and_a_pause(advertised_host: str, processes:
     watch.wait_for_lines(4)
     # A thread that a pinned worker has started would have only that worker's core.
     process_cores = os.sched_getaffinity(nodes[0].process.pid)
-    assert [os.sched_getaffinity(thread_id) for thread_id in list_link_thread_ids(nodes[0])] == [process_cores] * 2
+    assert [os.sched_getaffinity(thread_id) for thread_id in list_link_thread_ids(nodes[0])] == [process_cores] * 5
+    # Only the threads of the bulk links give way to the workers. On a node of 4 workers, none does.
+    for node, expected_policies in [(nodes[0], [os.SCHED_OTHER] * 2 + [os.SCHED_BATCH] * 3),
+                                    (nodes[3], [os.SCHED_OTHER] * 2)]:
+        assert sorted(map(os.sched_getscheduler, list_link_thread_ids(node))) == expected_policies
 
     nodes[1].process.kill()
     watch.wait_for_more_lines(4)

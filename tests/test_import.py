@@ -222,6 +222,124 @@ def test_missing_values_fail_the_first_step(tmp_path, value, options, message):
     assert message in result.stderr and result.stdout == ""
 
 
+DENSITY_ONLY = {"import.variables.momentum": "", "fill": 1}
+
+
+def write_density(path, dtype, values, attributes, file_format="NETCDF3_CLASSIC"):
+    """Leaves the rows after those of `values` unwritten."""
+    with netCDF4.Dataset(path, "w", format=file_format) as dataset:
+        for name in "xy":
+            dataset.createDimension(name, 16)
+        variable = dataset.createVariable("density", dtype, ("x", "y"))
+        variable[:len(values)] = values
+        variable.setncatts(attributes)
+    return path
+
+
+def get_import_error(path):
+    return run_program(PROGRAM, "reference", *format_overrides({"import.path": path, **DENSITY_ONLY}),
+                       expected_code=1).stderr
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF4"])
+@pytest.mark.parametrize("dtype, row_count, attributes, message", [
+    ("i4", 8, {}, "fill value -2147483647"),
+    ("i2", 8, {"scale_factor": 0.5}, "fill value -32767"),
+    ("f4", 16, {"missing_value": [-999, 1.1]}, "fill value 1.1"),
+    ("f8", 16, {"valid_range": [2.0, 3.0]}, "valid range is 2 to 3"),
+    ("f8", 16, {"valid_max": 1.0}, "valid range is -inf to 1"),
+    ("f8", 16, {"scale_factor": "2"}, "scale_factor is not one number"),
+])
+def test_missing_data_of_each_convention_is_refused(tmp_path, file_format, dtype, row_count, attributes, message):
+    path = write_density(tmp_path / "input.nc", dtype, np.full((row_count, 16), 1.1), attributes, file_format)
+    assert message in get_import_error(path)
+
+
+def test_unwritten_part_of_an_hdf5_dataset_is_refused(tmp_path):
+    with h5py.File(tmp_path / "input.h5", "w") as file:
+        file.create_dataset("density", (16, 16), "f8", fillvalue=-999, chunks=(4, 4))[:8] = 1
+    assert "fill value -999" in get_import_error(tmp_path / "input.h5")
+
+
+def test_long_doubles_are_refused(tmp_path):
+    with h5py.File(tmp_path / "input.h5", "w") as file:
+        file["density"] = np.ones((16, 16), np.longdouble)
+    assert "no integers, floats or doubles" in get_import_error(tmp_path / "input.h5")
+
+
+def write_external_link(file, name, target):
+    file[name] = h5py.ExternalLink(target.file.filename, target.name)
+
+
+def write_external_storage(file, name, target):
+    segment = (target.file.filename, target.id.get_offset(), target.nbytes)
+    file.create_dataset(name, target.shape, target.dtype, external=[segment])
+
+
+def write_virtual_dataset(file, name, target):
+    layout = h5py.VirtualLayout(target.shape, target.dtype)
+    layout[...] = h5py.VirtualSource(target)
+    file.create_virtual_dataset(name, layout)
+
+
+def write_external_group(file, name, target):
+    write_external_link(file, "group", target.parent)
+    file[name] = h5py.SoftLink("/group" + target.name.removeprefix("/source"))
+
+
+@pytest.mark.parametrize("name, shape", [("density", (16, 16)), ("time", (1,))])
+@pytest.mark.parametrize("write_reference, message", [
+    (write_external_link, "is behind an external link"), (write_external_group, "is behind an external link"),
+    (write_external_storage, "has external storage"), (write_virtual_dataset, "is a virtual dataset")])
+def test_hdf5_values_in_another_file_are_refused(tmp_path, name, shape, write_reference, message):
+    with h5py.File(tmp_path / "target.h5", "w") as target, h5py.File(tmp_path / "input.h5", "w") as file:
+        write_reference(file, name, target.create_dataset("source/values", data=np.ones(shape)))
+        file.require_dataset("density", (16, 16), "f8")
+    assert f"'/{name}' {message}" in get_import_error(tmp_path / "input.h5")
+
+
+def test_hdf5_file_may_have_soft_links_and_unused_external_links(tmp_path):
+    values = draw_values(16, 16)
+    with h5py.File(tmp_path / "target.h5", "w") as target, h5py.File(tmp_path / "input.h5", "w") as file:
+        write_external_link(file, "unused", target.create_dataset("values", data=values[1]))
+        file["plasma/n"] = values[0].T
+        file["density"] = h5py.SoftLink("/plasma/n")
+    values[1:] = 1
+    assert_patches_equal(import_patches(tmp_path, {"import.path": tmp_path / "input.h5", **DENSITY_ONLY}), values)
+
+
+def test_variable_may_have_the_name_of_a_dimension(tmp_path):
+    values = draw_values(16, 16)
+    path = write_netcdf(tmp_path / "input.nc", values, names=["y", *NAMES[1:]])
+    assert_patches_equal(import_patches(tmp_path, {"import.path": path, "import.variables.density": "y"}), values)
+
+
+def test_unsigned_packed_bytes_have_no_missing_value(tmp_path):
+    values = np.arange(256).reshape(16, 16)
+    path = write_density(tmp_path / "input.nc", "i1", values.astype("i1"),
+                         {"_Unsigned": "true", "scale_factor": 0.5, "valid_range": np.array([0, -1], "i1")})
+    assert_patches_equal(import_patches(tmp_path, {"import.path": path, **DENSITY_ONLY}),
+                         np.stack([values / 2, values ** 0, values ** 0]))
+
+
+def test_unsigned_attribute_may_be_a_variable_length_string(tmp_path):
+    values = np.arange(256).reshape(16, 16)
+    path = write_density(tmp_path / "input.nc", "i1", values.astype("i1"), {}, file_format="NETCDF4")
+    with netCDF4.Dataset(path, "a") as dataset:
+        dataset["density"].setncattr_string("_Unsigned", "true")
+    assert_patches_equal(import_patches(tmp_path, {"import.path": path, **DENSITY_ONLY}),
+                         np.stack([values, values ** 0, values ** 0]))
+
+
+def test_descending_coordinate_is_refused(tmp_path):
+    path = write_density(tmp_path / "input.nc", "f8", np.ones((16, 16)), {})
+    with netCDF4.Dataset(path, "a") as dataset:
+        dataset.createVariable("x", "f8", ("x",))[:] = np.arange(16)
+        dataset.createVariable("y", "f8", ("y",))[:] = -np.arange(16)
+    assert "the coordinate 'y' decreases" in get_import_error(path)
+
+
 def test_a_run_needs_the_same_file_for_its_first_levels_and_none_afterwards(processes, tmp_path):
     path = extract_sample(tmp_path, "amrex_2d")
     options = format_overrides({**PLOTFILE, "import.path": path})
@@ -247,15 +365,91 @@ def test_a_run_needs_the_same_file_for_its_first_levels_and_none_afterwards(proc
     assert continued.stdout.splitlines() == expected
 
 
-def test_nodes_with_different_files_commit_nothing(processes, tmp_path):
+def start_importing_nodes(processes, tmp_path, paths, *options):
     addresses = [processes.reserve_address() for _ in range(3)]
     (tmp_path / "secret").write_text("0123456789abcdef" * 4)
     (tmp_path / "secret").chmod(0o600)
-    paths = [write_netcdf(tmp_path / f"{index}.nc", draw_values(16, 16, seed=index // 2)) for index in range(3)]
-    nodes = [processes.start_process(
-        PROGRAM, "node", "--set", f"import.path={paths[index]}", "--nodes", 3, "--listen", address,
+    return [processes.start_process(
+        PROGRAM, "node", "--set", f"import.path={paths[index]}", "--nodes", 3, "--listen", address, *options,
         "--join", ",".join(addresses), "--secret-file", tmp_path / "secret", "--data-dir", tmp_path / str(index))
         for index, address in enumerate(addresses)]
+
+
+def check_run_is_refused(nodes):
     for node in nodes:
         node.wait_for_exit(1)
         assert "the run failed after step 0: the imported file has the fingerprint" in node.read_stderr()
+
+
+def test_nodes_with_different_files_commit_nothing(processes, tmp_path):
+    paths = [write_netcdf(tmp_path / f"{index}.nc", draw_values(16, 16, seed=index // 2)) for index in range(3)]
+    check_run_is_refused(start_importing_nodes(processes, tmp_path, paths))
+
+
+def write_copies(tmp_path, size_mib, added_value):
+    """Returns 3 files with different modification times. The last one has `added_value` in one cell."""
+    values = draw_values(256, 256)
+    paths = []
+    for index in range(3):
+        values[0, 30, 7] += added_value * (index == 2)
+        paths.append(write_netcdf(tmp_path / f"{index}.nc", values, file_format="NETCDF3_CLASSIC"))
+        os.truncate(paths[-1], size_mib << 20)
+        os.utime(paths[-1], (index, index))
+    return paths
+
+
+@pytest.mark.parametrize("size_mib, has_equal_times", [(2, True), (300, False)])
+def test_nodes_whose_files_differ_in_one_value_commit_nothing(processes, tmp_path, size_mib, has_equal_times):
+    paths = write_copies(tmp_path, size_mib, added_value=1)
+    for path in paths if has_equal_times else paths[:2]:
+        os.utime(path, (0, 0))
+    check_run_is_refused(start_importing_nodes(processes, tmp_path, paths, "--set", "cells=128"))
+
+
+def test_large_copies_with_equal_times_and_different_values_commit_nothing(processes, tmp_path):
+    paths = write_copies(tmp_path, 300, added_value=1)
+    for path in paths:
+        os.utime(path, (0, 0))
+    check_run_is_refused(start_importing_nodes(processes, tmp_path, paths, "--set", "cells=128"))
+
+
+def test_nodes_import_their_own_copies_of_a_small_file(processes, tmp_path):
+    paths = write_copies(tmp_path, 2, added_value=0)
+    for node in start_importing_nodes(processes, tmp_path, paths, "--set", "cells=128"):
+        node.wait_for_exit()
+
+
+def test_nodes_import_one_large_file(processes, tmp_path):
+    path = write_copies(tmp_path, 300, added_value=0)[0]
+    for node in start_importing_nodes(processes, tmp_path, [path] * 3, "--set", "cells=128"):
+        node.wait_for_exit()
+
+
+def test_resume_refuses_a_changed_large_file_with_its_former_modification_time(tmp_path):
+    path, _, changed_path = write_copies(tmp_path, 300, added_value=1)
+    command = [PROGRAM, "run", *format_overrides({"import.path": path, "cells": 128, "max_level": 2}), "--nodes", 3,
+               "--data-dir", tmp_path / "run"]
+    run_program(*command, "--steps", 1)
+    shutil.copyfile(changed_path, path)
+    os.utime(path, (0, 0))
+    assert "all nodes must read the same file" in run_program(*command, "--steps", 3, expected_code=1).stderr
+
+
+def test_resume_refuses_a_plotfile_with_one_changed_value(tmp_path):
+    path = extract_sample(tmp_path, "amrex_2d")
+    command = [PROGRAM, "run", *format_overrides({**PLOTFILE, "import.path": path}), "--nodes", 3, "--data-dir",
+               tmp_path / "run"]
+    run_program(*command, "--steps", 1)
+    data_path = path / "Level_2/Cell_D_00000"
+    data_path.write_bytes(data_path.read_bytes()[:-8] + bytes(8))
+    assert "the run has started from one with" in run_program(*command, "--steps", 3, expected_code=1).stderr
+
+
+def test_recomputing_export_names_a_changed_file(tmp_path):
+    options = ["--set", f"import.path={write_netcdf(tmp_path / 'input.nc', draw_values(16, 16))}", "--data-dir",
+               tmp_path / "run"]
+    run_program(PROGRAM, "run", *options, "--nodes", 3, "--keep-last", 1)
+    command = [PROGRAM, "export", *options, "--step", 1, "--recompute", "--output"]
+    run_program(*command, tmp_path / "first")
+    write_netcdf(tmp_path / "input.nc", draw_values(16, 16, seed=2))
+    assert "the run has started from one with" in run_program(*command, tmp_path / "second", expected_code=1).stderr

@@ -30,11 +30,13 @@ def test_fitted_table_reproduces_the_cpu_time_of_a_run_and_replays_exactly(tmp_p
     # More than the cost model charges on any machine.
     measured["process_cpu_s"] += 1
     measured_path.write_text(json.dumps(measured))
-    simulate_report(tmp_path, *problem, "--kernel-costs", measured_path, "--fit-costs", table_path)
-
-    report = simulate_report(tmp_path, *problem, "--kernel-costs", table_path)
+    report = simulate_report(tmp_path, *problem, "--kernel-costs", measured_path, "--fit-costs", table_path)
     kernel = measured["kernels"]["diffuse"]
     assert report["task_cpu_s"] / report["tasks_applied"] == pytest.approx(kernel["cpu_s"] / kernel["task_count"], 0.01)
+
+    # The fit scales the tasks to `task_cpu_s`, which differs from the kernel's time if a task has run twice.
+    report = simulate_report(tmp_path, *problem, "--kernel-costs", table_path)
+    assert report["task_cpu_s"] == pytest.approx(measured["task_cpu_s"], 0.01)
     assert report["process_cpu_s"] == pytest.approx(measured["process_cpu_s"], 0.1)
     assert simulate_report(tmp_path, *problem, "--kernel-costs", table_path, "--threads", 2) == report
 

@@ -13,6 +13,7 @@ import pytest
 
 from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, BackgroundProcess, ProcessGroup, get_status,
                              is_process_alive, run_program, wait_until)
+from test_reported_state import NodeProcesses
 
 APPLICATION = BINARY_DIRECTORY / "crashing_application"
 CAUSES = {"exception": "negative density", "abort": "SIGABRT", "stack_overflow": "SIGSEGV", "exit": "called exit(0)",
@@ -255,6 +256,17 @@ def test_callback_that_causes_sigkill_is_named(start_failing: Starter, data_dire
                         callback="finish_stage")
     run.wait_for_output(lambda: re.search("paused at|error: ", run.read_stderr()) is not None, "the run halts")
     assert re.search(r"was killed during finish_stage of patch \d+ in step 4", run.read_stderr())
+
+
+def test_watchdog_names_a_task_that_causes_sigkill(processes: ProcessGroup, start_failing: Starter,
+                                                   data_directory: Path) -> None:
+    """After the first death, 3 nodes begin no epoch, so no other node can name the task."""
+    cluster = NodeProcesses(processes, data_directory, 3)
+    nodes = [start_failing("sigkill", APPLICATION, "node", "--restart", "--nodes", 3, "--listen", address, "--join",
+                           ",".join(cluster.addresses), "--secret-file", cluster.secret_file, "--data-dir",
+                           cluster.get_directory(index)) for index, address in enumerate(cluster.addresses)]
+    wait_until(lambda: any("is started again" in node.read_stderr() for node in nodes), "a node has died")
+    assert any(re.search(r"was killed during .* of patch \d+ in step 4", node.read_stderr()) for node in nodes)
 
 
 @pytest.mark.parametrize("callback", ["build_stage", "finish_stage"])

@@ -18,6 +18,8 @@ StartCluster = Callable[..., LocalCluster]
 def test_version_is_that_of_the_project() -> None:
     version = run_nudge("--version").stdout.removeprefix("Nudge ").strip()
     assert f"project(nudge VERSION {version} " in (REPOSITORY / "CMakeLists.txt").read_text()
+    assert f'version = "{version}"' in (REPOSITORY / "python/pyproject.toml").read_text()
+    assert f"nudge-{version}-sdk" in (REPOSITORY / "docs/operations/installation.md").read_text()
 
 
 def test_integers_with_leading_zeros_are_decimal() -> None:

@@ -29,6 +29,20 @@ int open(const char* path, int flags, ...) {
   return -1;
 }
 """
+LATE_FAILURE_SOURCE = """
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+/* Once the process has begun to archive its stop, no path that contains FAILING_PATH opens. */
+int open(const char* path, int flags, ...) {
+  static _Atomic int is_archiving;
+  if (strstr(path, "/archive/stops")) is_archiving = 1;
+  if (!is_archiving || !strstr(path, getenv("FAILING_PATH"))) return openat(AT_FDCWD, path, flags, 0600);
+  errno = EIO;
+  return -1;
+}
+"""
 
 
 @pytest.mark.parametrize(("victim", "has_archive"), [("coordinator", False), ("follower", False), ("follower", True)])
@@ -106,6 +120,24 @@ def test_node_with_an_unreadable_disk_leaves_the_archive_to_the_others(processes
         node.wait_for_exit(EXIT_RESUMABLE)
     assert "leaves the archive to the others" in unreadable.read_stderr()
     check_export(get_status("--data-dir", tmp_path / "data" / "n02")["committed_step"], tmp_path, "--archive",
+                 tmp_path / "archive")
+
+
+@pytest.mark.parametrize("failing_path", ["/data/n00", ".segment"])
+def test_stop_does_not_fail_for_a_disk_that_fails_while_it_is_archived(processes: ProcessGroup, tmp_path: Path,
+                                                                       monkeypatch: pytest.MonkeyPatch,
+                                                                       failing_path: str) -> None:
+    launcher = NodeLauncher(processes, tmp_path)
+    kill_nodes(start_archiving_nodes(launcher))
+    preload_library(LATE_FAILURE_SOURCE, tmp_path, monkeypatch)
+    # A single node has no quorum, so it archives from its disk when the wall time is over.
+    options = "--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", tmp_path / "archive", "--wall-time", 6
+    for index in (0, 1):
+        monkeypatch.setenv("FAILING_PATH", failing_path if index == 0 else "/data/n00")
+        node = launcher.start_node(tmp_path / "data" / f"n{index:02}", launcher.addresses[index], *options)
+        node.wait_for_exit(EXIT_RESUMABLE)
+        assert ("leaves the archive to the others" in node.read_stderr()) == (index == 0)
+    check_export(get_status("--data-dir", tmp_path / "data" / "n01")["committed_step"], tmp_path, "--archive",
                  tmp_path / "archive")
 
 

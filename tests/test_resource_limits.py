@@ -79,6 +79,34 @@ def test_memory_bound_holds_with_many_workers(tmp_path: Path, worker_count: int)
 
 
 @pytest.mark.memory_bound
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker keeps a patch with its ghost cells")
+def test_memory_bound_holds_with_two_large_patches_on_a_node(tmp_path: Path) -> None:
+    """The mesh has 4 patches of 64 MiB."""
+    path = tmp_path / "workload.toml"
+    path.write_text("mesh = {patches_per_node = 4, patch_cells = 1024, fields = 8}\n"
+                    "steps = {interior_tasks = 0}\ncost = {min_ms = 0.3, max_ms = 0.3}\n")
+    run_nudge("run", path, "--scale", 1, "--nodes", 3, "--workers", 4, "--policy", "none", "--steps", 10,
+              "--keep-last", 1, "--data-dir", tmp_path / "data", "--report", tmp_path / "report.json")
+    assert read_peak_bytes(tmp_path) < 5 * (128 << 20) + BASE_BOUND_BYTES
+
+
+@pytest.mark.memory_bound
+@pytest.mark.parametrize("parameters", [
+    pytest.param({"written_bytes": 40 << 20, "random_bit_count": 52}, id="compressed"),
+    pytest.param({"written_bytes": 39 << 20}, id="partly_written"),
+    pytest.param({"written_bytes": 39 << 20, "has_equal_patches": 1}, id="equal_patches")])
+def test_memory_bound_holds_with_fewer_large_patches_than_workers(tmp_path: Path, parameters: dict[str, int]) -> None:
+    """The records are copies of most of a block, and another worker makes them in each step."""
+    patch_bytes = 40 << 20
+    path = write_input(tmp_path, step_count=20, patch_bytes=patch_bytes, **parameters)
+    run = run_cluster(path, "--nodes", 3, "--workers", 8, "--policy", "none", "--keep-last", 1)
+    assert run.stdout == run_program(PROGRAM, "reference", path, "--scale", 1).stdout
+    # A segment has 3 steps, and keeps a copy of what repeats in each.
+    copied_bytes = 3 * patch_bytes * parameters.get("has_equal_patches", 0)
+    assert read_peak_bytes(tmp_path) < 5 * 2 * patch_bytes + BASE_BOUND_BYTES + copied_bytes
+
+
+@pytest.mark.memory_bound
 @pytest.mark.parametrize("parameters", [
     pytest.param({"step_count": 2, "round_count": 2000, "message_bytes": 65536, "last_task_us": 1000}, id="messages"),
     pytest.param({"step_count": 50, "round_count": 20, "reduced_value_count": 32768}, id="reductions")])

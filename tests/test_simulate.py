@@ -63,6 +63,13 @@ def test_outage_is_summarized() -> None:
     assert "2 epochs, 1 evictions (0 false)" in result.stderr
 
 
+@pytest.mark.parametrize("kind", ["kill", "replaced-machine"])
+def test_eviction_after_an_injected_fault_is_not_false(kind: str) -> None:
+    result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 6, "--cost-scale", 1000, "--seed", 1, "--faults",
+                       "--fault-kinds", kind)
+    assert "evictions (0 false)" in result.stderr and " 0 evictions" not in result.stderr
+
+
 def test_run_continues_without_a_rack() -> None:
     result = run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 16, "--cost-scale", 1000, "--nodes-per-host", 2,
                        "--nodes-per-rack", 4, "--outage", "rack-loss,1,2,1000", "--verbose")

@@ -1,11 +1,12 @@
 """No step or reduction completes without a spawned patch, whatever its id."""
 
+import json
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import BINARY_DIRECTORY, REPOSITORY, ProcessGroup, run_program
+from cluster_harness import REPOSITORY, run_program
 
 PROGRAM = "spawning_application"
 # A hash that takes the step as its seed gives both children one token, and leaves patch 2 the token 0.
@@ -48,11 +49,13 @@ def test_siblings_with_one_id_are_named(workload, tmp_path, commit_interval):
     assert "two patches have the id 7" in reference.stderr and "two patches have the id 7" in run.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="some callbacks take a time proportional to the patches of a node")
-def test_patch_with_very_many_children_evicts_no_node(processes: ProcessGroup, workload: Path, tmp_path: Path) -> None:
-    workload.write_text("".join(f"1 200 {201 + index}\n" for index in range(400_000)))
-    run = processes.start_process(BINARY_DIRECTORY / PROGRAM, "run", workload, "--scale", 1, "--nodes", 4, "--steps", 2,
-                                  "--data-dir", tmp_path / "data")
-    run.wait_for_output(lambda: "evicting" in run.read_stderr() or len(run.read_lines()) == 2,
-                        "an eviction or the last commit")
-    assert "evicting" not in run.read_stderr()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one callback surveys all patches of a node")
+def test_longest_callback_does_not_grow_with_the_patches_of_a_node(workload: Path, tmp_path: Path) -> None:
+    """A node sends no heartbeat during a callback, so one that grows gets the node evicted at some size."""
+    times_us = []
+    for child_count in (5_000, 20_000):
+        workload.write_text("".join(f"1 200 {201 + index}\n" for index in range(child_count)))
+        run_program(PROGRAM, "simulate", workload, "--scale", 1, "--nodes", 4, "--steps", 4, "--report",
+                    tmp_path / "report.json")
+        times_us.append(json.loads((tmp_path / "report.json").read_text())["commits"][-1]["longest_callback_us"]["max"])
+    assert times_us[1] < 2 * times_us[0]

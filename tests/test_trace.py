@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from cluster_harness import SMALL_WORKLOAD, LocalCluster, run_nudge
 
 Event = dict[str, Any]
@@ -46,6 +48,37 @@ def test_simulated_trace_has_every_task_and_migration(tmp_path: Path) -> None:
     thieves = [event["args"]["thief"] for event in events if event["name"] == "migration"]
     assert len(thieves) == report["migrations"] > 0
     assert set(thieves) <= set(list_node_names(events))
+
+
+def test_simulated_trace_has_the_requests_and_the_cpu_times(tmp_path: Path) -> None:
+    events = simulate_trace(tmp_path / "trace.json", 8, "--trace-steps", 8, "--cost-scale", 20, "--report",
+                            tmp_path / "report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    task_cpu_us = sum(event["tdur"] for event in events if event.get("cat") == "compute")
+    assert task_cpu_us == pytest.approx(1e6 * report["task_cpu_s"], rel=0.02)
+    end_times = {event["id"]: event["ts"] for event in events if event["ph"] == "e"}
+    requests = collections.defaultdict(list)
+    for event in events:
+        if event["ph"] == "b":
+            requests[event["name"]].append((event["pid"], event["args"]["step"]))
+            assert end_times.pop(event["id"]) > event["ts"] or event["name"] == "reduction"
+    assert not end_times
+    assert 0 < len(requests.pop("loan")) <= report["tasks_lent"]
+    node_step_counts = {name: len(set(node_steps)) for name, node_steps in requests.items()}
+    assert node_step_counts == dict.fromkeys(["halo", "reduction", "copy", "commit"], 3 * 8)
+
+
+def test_reduction_of_a_tree_parent_begins_with_its_own_contribution(tmp_path: Path) -> None:
+    run_nudge("simulate", SMALL_WORKLOAD, "--nodes", 40, "--steps", 1, "--cost-scale", 100, "--policy", "none",
+              "--trace", tmp_path / "trace.json")
+    events = read_events(tmp_path / "trace.json")
+    job_ends = collections.defaultdict(float)
+    for event in events:
+        if event["ph"] == "X":
+            job_ends[event["pid"]] = max(job_ends[event["pid"]], event["ts"] + event["dur"])
+    delays_us = [event["ts"] - job_ends[event["pid"]] for event in events
+                 if event["ph"] == "b" and event["name"] == "reduction"]
+    assert len(delays_us) >= 40 and max(delays_us) < 5000
 
 
 def test_simulated_trace_of_chosen_nodes(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """A run that needs no operator: lost records, killed and hung nodes, and a pause that does not end."""
 
 import ctypes
+import json
 import os
 import signal
 from pathlib import Path
@@ -40,6 +41,28 @@ def test_run_continues_after_the_loss_of_a_replica_set(processes: ProcessGroup, 
     lines = watch.wait_for_exit()
     assert lines == compute_reference(SMALL_WORKLOAD, 1, len(lines))
     run_nudge("verify", "--data-dir", *(cluster.get_directory(index) for index in SURVIVORS))
+
+
+def test_report_covers_the_steps_before_a_recomputation(processes: ProcessGroup, data_directory: Path,
+                                                        tmp_path: Path) -> None:
+    cluster = NodeProcesses(processes, data_directory, 9)
+    for index in range(9):
+        cluster.start_nodes([index], "--nodes", 9, "--recompute-after", 2, "--report", tmp_path / f"{index}.json")
+    cluster.wait_until_running(10)
+    lose_replica_set(cluster)
+    cluster.nodes[0].wait_for_stderr("computing lost steps again from step 0")
+    cluster.wait_until_running(get_status(*cluster.location)["committed_step"] + 5)
+    watch = processes.start_nudge("watch", *cluster.location)
+    watch.wait_for_lines(1)
+    cluster.stop_run()
+    step_count = len(watch.wait_for_exit())
+    run_nudge("reference", SMALL_WORKLOAD, "--scale", 1, "--cost-scale", 0, "--steps", step_count, "--report",
+              tmp_path / "reference.json")
+    expected_task_count = json.loads((tmp_path / "reference.json").read_text())["tasks_applied"]
+    for index in SURVIVORS:
+        report = json.loads((tmp_path / f"{index}.json").read_text())
+        assert (report["steps_committed"], report["tasks_applied"]) == (step_count, expected_task_count)
+        assert report["wall_s"] > report["commit_gap_s_max"] >= 2 and report["node_count"] == 9
 
 
 def test_recomputation_from_the_origin_continues_after_a_stop(processes: ProcessGroup, data_directory: Path,
@@ -97,6 +120,15 @@ def test_paused_run_stops_after_the_maximum_pause(processes: ProcessGroup, data_
     node = cluster.nodes[0]
     cluster.wait_for_exits(EXIT_RESUMABLE)
     assert "has been paused for the --max-pause of 8 s" in node.read_stderr()
+
+
+def test_stop_after_the_maximum_pause_is_not_reported_as_a_finish(data_directory: Path) -> None:
+    command = ["run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", data_directory]
+    run_nudge(*command, "--steps", 70, "--keep-last", 1)
+    for path in data_directory.glob("*/*.segment"):
+        path.unlink()
+    message = run_nudge(*command, "--steps", 90, "--max-pause", 5, expected_code=EXIT_RESUMABLE).stderr
+    assert "paused at step 70" in message and "finished at" not in message
 
 
 def test_run_stops_after_the_maximum_pause_although_its_lost_nodes_are_frozen(processes: ProcessGroup,

@@ -8,9 +8,22 @@ import pytest
 
 from cluster_harness import EXIT_RESUMABLE, NUDGE, BackgroundProcess, LocalCluster, ProcessGroup
 from network_namespaces import require_namespaces
+from test_archive_faults import preload_library
 from test_reported_state import NodeProcesses
 
 WAIT_MESSAGE = "rejoins when its data directory is writable"
+FAILING_ONCE_SOURCE = """
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+/* The next lock of a data directory fails, and deletes the file FAILURE_MARKER. */
+int flock(int descriptor, int operation) {
+  if (unlink(getenv("FAILURE_MARKER")) != 0) return syscall(SYS_flock, descriptor, operation);
+  errno = EIO;
+  return -1;
+}
+"""
 
 
 def evict_fourth_node(cluster: NodeProcesses) -> BackgroundProcess:
@@ -35,6 +48,20 @@ def test_node_waits_for_a_read_only_directory_with_a_writable_log(processes: Pro
     node.process.send_signal(signal.SIGCONT)
     node.wait_for_stderr(WAIT_MESSAGE)
     cluster.get_directory(3).chmod(0o700)
+    cluster.nodes[3] = node
+    cluster.wait_until_running()
+
+
+def test_evicted_node_repeats_a_restart_that_its_disk_has_failed(processes: ProcessGroup, data_directory: Path,
+                                                                 tmp_path: Path,
+                                                                 monkeypatch: pytest.MonkeyPatch) -> None:
+    preload_library(FAILING_ONCE_SOURCE, tmp_path, monkeypatch)
+    monkeypatch.setenv("FAILURE_MARKER", str(tmp_path / "marker"))
+    cluster = NodeProcesses(processes, data_directory, 4)
+    node = evict_fourth_node(cluster)
+    (tmp_path / "marker").touch()
+    node.process.send_signal(signal.SIGCONT)
+    node.wait_for_stderr("Input/output error")
     cluster.nodes[3] = node
     cluster.wait_until_running()
 

@@ -45,6 +45,8 @@ class Control : public GlobalState {
   virtual void keep_step() = 0;
   /// As keep_step, and the run finishes once the rest of this step has been computed.
   virtual void end_run() = 0;
+  /// For TimeSchedule. Throws Error if an implicit step advances `time` too.
+  virtual void check_schedule_time(Scalar time) const = 0;
 
  protected:
   ~Control() = default;

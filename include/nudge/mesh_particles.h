@@ -1,6 +1,7 @@
 // What the kernels and initializers of particles can access. See docs/guide/particles.md.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <functional>
@@ -30,14 +31,18 @@ struct PositionBox {
   Point upper{};
 };
 
-/// Calls function(particle) or function(particle, random), whichever it accepts.
+/// Calls function(particle) or function(particle, random), whichever it accepts. `particle` equals particles[index].
 template <typename Function, typename Type>
-[[gnu::always_inline]] inline decltype(auto) visit_particle(Function& function, Type& particle, RandomStream& random) {
+[[gnu::always_inline]] inline decltype(auto) visit_particle(Function& function, Type& particle,
+                                                            std::span<const std::remove_const_t<Type>> particles,
+                                                            std::size_t index, ParticleStreams& streams) {
+  // The particles of a step rarely fit the cache. See journal/particles.md.
+  constexpr std::size_t kPrefetchDistance = 3072 / sizeof(Type);
+  __builtin_prefetch(&particles[std::min(index + kPrefetchDistance, particles.size() - 1)]);
   if constexpr (std::is_invocable_v<Function&, Type&>) {
     return function(particle);
   } else {
-    random.restart(particle.id);
-    return function(particle, random);
+    return function(particle, streams.restart_stream(particles, index));
   }
 }
 
@@ -101,7 +106,10 @@ class ParticleRegion : public GlobalState {
   template <typename Type, typename Function>
   [[gnu::flatten]] void for_each_particle(Species<Type> species, Function&& function) const {
     RandomStream random = create_particle_stream(species.index);
-    for (const Type& particle : read_particles(species)) detail::visit_particle(function, particle, random);
+    detail::ParticleStreams streams(random);
+    const std::span<const Type> particles = read_particles(species);
+    for (std::size_t index = 0; index < particles.size(); ++index)
+      detail::visit_particle(function, particles[index], particles, index, streams);
   }
   /// Calls function(Type&) or function(Type&, RandomStream&), which may change a particle but not its id, and may
   /// return a ParticleFate. At most once per kernel and species.
@@ -111,12 +119,14 @@ class ParticleRegion : public GlobalState {
     Type* const first = view_as<Type>(begin_update(species.index)).data();
     Type* next = first;
     RandomStream random = create_particle_stream(species.index);
+    detail::ParticleStreams streams(random);
     const detail::PositionBox bounds = bounds_;
-    for (const Type& former : particles) {
+    for (std::size_t index = 0; index < particles.size(); ++index) {
+      const Type& former = particles[index];
       Type particle = former;
-      if constexpr (std::is_void_v<decltype(detail::visit_particle(function, particle, random))>) {
-        detail::visit_particle(function, particle, random);
-      } else if (detail::visit_particle(function, particle, random) == ParticleFate::kRemove) {
+      if constexpr (std::is_void_v<decltype(detail::visit_particle(function, particle, particles, index, streams))>) {
+        detail::visit_particle(function, particle, particles, index, streams);
+      } else if (detail::visit_particle(function, particle, particles, index, streams) == ParticleFate::kRemove) {
         continue;
       }
       particle.id = former.id;

@@ -5,8 +5,13 @@
 #include <cmath>
 #include <cstdint>
 #include <numbers>
+#include <span>
 
 namespace nudge::mesh {
+
+namespace detail {
+class ParticleStreams;
+}
 
 /// Philox4x64-10. It is also a uniform random bit generator, for the distributions of <random>.
 class RandomStream {
@@ -47,6 +52,8 @@ class RandomStream {
   }
 
  private:
+  friend class detail::ParticleStreams;
+
   void generate_words();
 
   Key key_;
@@ -54,5 +61,48 @@ class RandomStream {
   std::array<std::uint64_t, 4> words_{};
   std::size_t used_count_ = words_.size();
 };
+
+namespace detail {
+
+/// Restarts one stream for each particle of a loop. While the particles draw numbers, it computes their first four
+/// words in vectors, which changes no number. See journal/particles.md.
+class ParticleStreams {
+ public:
+  static constexpr std::size_t kBatchSize = 32;
+
+  explicit ParticleStreams(RandomStream& stream) : stream_(stream) {}
+
+  /// Call it for each `index` in ascending order, from 0.
+  template <typename Type>
+  [[nodiscard, gnu::always_inline]] RandomStream& restart_stream(std::span<const Type> particles, std::size_t index) {
+    const std::size_t lane = index % kBatchSize;
+    if (lane == 0) {
+      const bool has_drawn = index == 0 || (stream_.counter_[3] > 0 && stream_.used_count_ > 0);
+      has_batch_ = has_drawn && particles.size() - index >= kBatchSize && can_generate_batch();
+      for (std::size_t offset = 0; has_batch_ && offset < kBatchSize; ++offset)
+        words_[0][offset] = particles[index + offset].id;
+      if (has_batch_) generate_batch();
+    }
+    stream_.restart(particles[index].id);
+    if (has_batch_) {
+      stream_.words_ = {words_[0][lane], words_[1][lane], words_[2][lane], words_[3][lane]};
+      stream_.counter_[3] = 1;
+      stream_.used_count_ = 0;
+    }
+    return stream_;
+  }
+
+ private:
+  /// False on a processor without AVX-512.
+  [[nodiscard]] static bool can_generate_batch();
+  /// Replaces the ids in words_[0] by the words of their streams.
+  void generate_batch();
+
+  std::array<std::array<std::uint64_t, kBatchSize>, 4> words_;
+  RandomStream& stream_;
+  bool has_batch_ = false;
+};
+
+}  // namespace detail
 
 }  // namespace nudge::mesh

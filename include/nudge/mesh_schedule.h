@@ -27,8 +27,9 @@ struct TimeSchedule {
   }
 
   /// Adds `dt`, a result of limit_dt, to the scalar `time`. At an event, sets it to exactly that time, and calls
-  /// keep_step or end_run.
+  /// keep_step or end_run. Throws Error if `time` is that of an ImplicitProblem.
   void advance_time(Control& control, Scalar time, double dt) const {
+    control.check_schedule_time(time);
     const double start_time = control.get_scalar(time);
     const double event_time = find_next_event(start_time);
     if (dt < event_time - start_time) return control.set_scalar(time, start_time + dt);

@@ -24,7 +24,7 @@ class Parameters {
   int get_integer(const std::string& key, int default_value, int min_value = std::numeric_limits<int>::min(),
                   int max_value = std::numeric_limits<int>::max());
   bool get_boolean(const std::string& key, bool default_value);
-  /// If the value names a regular file, all nodes must have the same content in it. A resume does not check that.
+  /// If the value names a regular file, all nodes need the same content. So does a resume, if the first start saw it.
   std::string get_string(const std::string& key, const std::string& default_value);
   /// Returns the path of a data file, as given: a relative one starts at the working directory. The file's content
   /// becomes part of the run's identity, and its path does not. An empty path is no file. Throws Error if the file is

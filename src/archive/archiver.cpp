@@ -443,7 +443,10 @@ void Archiver::fail_job(const ArchiveError& error) {
   if (lacks_records) {
     progress_.incomplete_steps[progress_.current_step] = error.message;
     progress_.unchecked_steps.erase(progress_.current_step);
-    is_final &= progress_.unchecked_steps.empty() && (mounts_.get_failures().empty() || now >= retry_deadline_);
+    const bool may_recover =
+        !mounts_.get_failures().empty() || (context_.control.get_recovery_point().recomputation &&
+                                            context_.control.get_status().state == RunState::kFinished);
+    is_final &= progress_.unchecked_steps.empty() && (!may_recover || now >= retry_deadline_);
     // The other steps come first, however long this attempt has taken.
     progress_.is_probe_due = false;
     schedule_probe(progress_.end_time && progress_.unchecked_steps.empty() ? timeouts_.retry_interval

@@ -100,7 +100,7 @@ void StoppedArchiver::finish_attempt() {
                     source_.get_status().committed_step, attempt_.speculative_error));
     error.reset();
   }
-  on_finished_({StepSet(written_steps_), error});
+  on_finished_({StepSet(written_steps_), error, !source_.get_read_error().empty()});
 }
 
 void StoppedArchiver::write_own_record() {

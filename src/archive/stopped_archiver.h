@@ -13,6 +13,7 @@ struct StoppedArchiveResult {
   StepSet written_steps;  ///< Those that this process has published.
   /// Nothing if the archive has all kept steps, or all that these disks hold of those that the other nodes complete.
   std::optional<ArchiveError> error;
+  bool has_unreadable_disk = false;  ///< In the last attempt.
 };
 
 struct StoppedArchiverOptions {

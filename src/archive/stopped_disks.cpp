@@ -20,15 +20,16 @@ std::vector<CommitRecord> StoppedDisks::read_commits(Step first_step, std::size_
     }
     commits = select_commits(cached_commits_, first_step, max_count);
   }
-  if (commits.empty() && failure) throw Error(*failure);
-  return commits;
+  if (!commits.empty() || !failure) return commits;
+  read_error_ = failure->what();
+  throw Error(read_error_);
 }
 
 void StoppedDisks::clear_read_error() {
   if (!std::exchange(read_error_, {}).empty()) segments_.reset();
 }
 
-const std::vector<StoppedDisks::Segment>& StoppedDisks::scan_segments() {
+const std::vector<StoppedDisks::Segment>& StoppedDisks::scan_segments() try {
   if (segments_) return *segments_;
   std::vector<Segment> segments;
   for (std::size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
@@ -39,6 +40,9 @@ const std::vector<StoppedDisks::Segment>& StoppedDisks::scan_segments() {
     }
   }
   return segments_.emplace(std::move(segments));
+} catch (const Error& failure) {
+  read_error_ = failure.what();
+  throw;
 }
 
 std::set<Step> StoppedDisks::list_steps_after(Step step) {

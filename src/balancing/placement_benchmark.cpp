@@ -127,6 +127,9 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
   const Duration initialization_time =
       measure_cpu_time([&] { execution = begin_first_stage(application, index, max_patch_bytes); });
   if (!execution || initialization_time > 2 * kBenchmarkTimeout) return std::nullopt;
+  const auto compute_task_count =
+      std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind);
+  if (compute_task_count == 0) return std::nullopt;
   PatchSample sample{.size_bytes = execution->get_state().get_size_bytes()};
   for (const StageGraph::Port& port : execution->get_graph().get_receives()) {
     if (std::ranges::count(sample.neighbors, port.peer) == 0) sample.neighbors.push_back(port.peer);
@@ -149,8 +152,7 @@ std::optional<PatchSample> time_patch(const Application& application, std::uint6
     if (time == Duration{} || time > kBenchmarkTimeout / 2) return std::nullopt;
     if (std::chrono::abs(time - std::exchange(min_time, std::min(min_time, time))) < kRunTolerance * time) break;
   }
-  sample.load.add_step(
-      min_time * std::ranges::count(execution->get_graph().get_tasks(), TaskKind::kCompute, &StageGraph::Task::kind));
+  sample.load.add_step(min_time * compute_task_count);
   return sample;
 }
 

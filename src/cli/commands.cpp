@@ -56,6 +56,15 @@ std::string convert_to_seconds(const std::string& text) {
   }
 }
 
+/// `description` is followed by "this many s, m, h or d".
+template <typename Seconds>
+void add_duration_option(CLI::App& command, const std::string& name, Seconds& seconds, double min_seconds,
+                         const std::string& description) {
+  command.add_option(name, seconds, description + " this many s, m, h or d")
+      ->transform(convert_to_seconds)
+      ->check(require_number(min_seconds, 1e9));
+}
+
 /// Records which settings the command line names, since a resume keeps the others.
 void track_named_settings(CLI::App& command, RunOptions& options) {
   const auto add_name = [&options](const std::string& name) {
@@ -171,11 +180,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
         if (!error.empty()) throw CLI::ValidationError(error);
       });
   command.add_option("--archive", options.archive_directory, "Copy kept steps to this directory, and resume from it");
-  command
-      .add_option("--archive-interval", options.archive_interval_s,
-                  "Also archive the newest step once in this many s, m, h or d")
-      ->transform(convert_to_seconds)
-      ->check(require_number(0.1, 1e9));
+  add_duration_option(command, "--archive-interval", options.archive_interval_s, 0.1,
+                      "Also archive the newest step once in");
   command.add_option("--audit-fraction", options.audit_fraction, "Share of tasks that another node runs again")
       ->check(require_number(0, 1));
   command
@@ -254,21 +260,10 @@ void add_process_options(CLI::App& command, ProcessOptions& options) {
       ->allow_extra_args(false)
       ->each(check_consumer_name);
   command.add_flag("--verbose", options.is_verbose, "Write debug entries to the node log");
-  command
-      .add_option("--task-timeout", options.task_timeout_s, "Run a task again elsewhere after this many s, m, h or d")
-      ->transform(convert_to_seconds)
-      ->check(require_number(1, 1e9));
-  command
-      .add_option("--recompute-after", options.recomputation_delay_s,
-                  "Compute lost steps again after this many s, m, h or d")
-      ->transform(convert_to_seconds)
-      ->check(require_number(0, 1e9));
-  command.add_option("--max-pause", options.max_pause_s, "Stop if the run is paused for this many s, m, h or d")
-      ->transform(convert_to_seconds)
-      ->check(require_number(1, 1e9));
-  command.add_option("--wall-time", options.wall_time_s, "Stop in time to exit within this many s, m, h or d")
-      ->transform(convert_to_seconds)
-      ->check(require_number(0.1, 1e9));
+  add_duration_option(command, "--task-timeout", options.task_timeout_s, 1, "Run a task again elsewhere after");
+  add_duration_option(command, "--recompute-after", options.recomputation_delay_s, 0, "Compute lost steps again after");
+  add_duration_option(command, "--max-pause", options.max_pause_s, 1, "Stop if the run is paused for");
+  add_duration_option(command, "--wall-time", options.wall_time_s, 0.1, "Stop in time to exit within");
 }
 
 }  // namespace nudge

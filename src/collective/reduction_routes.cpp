@@ -8,6 +8,10 @@ namespace {
 /// In a smaller cluster, few rounds meet a late packet or a stalled member.
 constexpr Rank kMinMirroredMemberCount = 32;
 
+/// Up to here, the reductions use the tree with kTreeRadix. See journal/reduction-latency.md.
+constexpr Slot kMaxSmallViewSlotCount = 32;
+constexpr Rank kLargeViewRadix = 4;
+
 /// The first active leaf of `head`.
 std::optional<NodeId> find_mirror(const View& view, const TreePosition& head) {
   if (view.get_size() < kMinMirroredMemberCount) return std::nullopt;
@@ -20,8 +24,13 @@ std::optional<NodeId> find_mirror(const View& view, const TreePosition& head) {
 
 }  // namespace
 
+Rank choose_reduction_radix(const View& view) {
+  // The slot count stays the same when members leave, so a failure changes only the links around it.
+  return view.get_slots().get_slot_count() <= kMaxSmallViewSlotCount ? kTreeRadix : kLargeViewRadix;
+}
+
 ReductionRoutes find_reduction_routes(const View& view, NodeId self) {
-  const auto find_position = [&](NodeId id) { return find_tree_position(view, id, kReductionRadix); };
+  const auto find_position = [&](NodeId id) { return find_tree_position(view, id, choose_reduction_radix(view)); };
   ReductionRoutes routes{.tree = find_position(self), .head = self};
   const bool is_mirror = routes.tree.parent && find_mirror(view, find_position(*routes.tree.parent)) == self;
   if (is_mirror) routes.head = *routes.tree.parent;

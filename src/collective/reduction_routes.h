@@ -8,9 +8,9 @@
 
 namespace nudge {
 
-/// A parent handles its messages one after another, so few children per level give the lowest latency. The parents of
-/// the tree with kTreeRadix are parents in this one too.
-inline constexpr Rank kReductionRadix = 4;
+/// A parent handles its messages one after another, so a large view has few children per level. In a small one, each
+/// further level costs more than that saves. The parents of the tree with kTreeRadix are parents in this one too.
+[[nodiscard]] Rank choose_reduction_radix(const View& view);
 
 /// A member with children may have a *mirror*: one of its leaves, which merges the same reports and sends the same
 /// messages. The two form a *pair*, whose *head* is the former. Any other member is a pair of one. The heads

@@ -41,6 +41,34 @@ TEST(ReductionRoutesTest, HeadsAloneReachEachMemberOnce) {
   }
 }
 
+std::size_t count_max_hops(const RoutesById& all_routes) {
+  std::size_t max_hop_count = 0;
+  for (const auto& [id, routes] : all_routes) {
+    std::size_t hop_count = 0;
+    for (auto parent = routes.tree.parent; parent; parent = all_routes.at(*parent).tree.parent) ++hop_count;
+    max_hop_count = std::max(max_hop_count, hop_count);
+  }
+  return max_hop_count;
+}
+
+TEST(ReductionRoutesTest, SmallViewHasFewLevels) {
+  EXPECT_EQ(count_max_hops(create_all_routes(16)), 1);
+  EXPECT_EQ(count_max_hops(create_all_routes(32)), 2);
+}
+
+TEST(ReductionRoutesTest, LargeViewKeepsItsFewChildrenWhenMembersLeave) {
+  const RoutesById all_routes = create_all_routes(33);
+  ASSERT_LT(all_routes.size(), 32);
+  for (const auto& [id, routes] : all_routes) EXPECT_LE(routes.tree.children.size(), 3 + 3 + 2);
+}
+
+TEST(ReductionRoutesTest, DegradedMembersAreLeaves) {
+  for (const std::uint64_t slot_count : {32, 33, 257}) {
+    for (const auto& [id, routes] : create_all_routes(slot_count))
+      EXPECT_TRUE(id.value % 11 != 5 || routes.tree.children.empty()) << id.value << " of " << slot_count;
+  }
+}
+
 TEST(ReductionRoutesTest, ResultsReturnOnTheLinksOfTheReports) {
   const RoutesById all_routes = create_all_routes(1100);
   std::set<std::pair<NodeId, NodeId>> report_links;

@@ -105,7 +105,7 @@ View View::create_successor(Epoch epoch, Step base_step, std::vector<Member> mem
   if (std::ranges::none_of(view.get_members(), &Member::is_degraded)) return view;
   Roster roster = view.get_roster();
   const auto is_leaf = [&](Rank rank) {
-    return find_tree_position(view, view.get_id(rank), kReductionRadix).children.empty();
+    return find_tree_position(view, view.get_id(rank), choose_reduction_radix(view)).children.empty();
   };
   for (Rank rank = 0; rank < view.get_size(); ++rank) {
     if (!roster.members[rank].is_degraded() || is_leaf(rank)) continue;

@@ -33,6 +33,14 @@ TEST(ReplicatedStateTest, CommitIsVoidAfterItsEpochOrAfterAGap) {
   EXPECT_EQ(state.base_step, Step{1});
 }
 
+TEST(ReplicatedStateTest, CommitIsVoidAfterARewindInItsEpoch) {
+  ReplicatedState state = make_state();
+  state.apply_entry(make_commit_entry(2, Epoch{1}, 1));
+  state.apply_entry({.term = 2, .command = encode_command(Rewind{Epoch{1}})});
+  state.apply_entry(make_commit_entry(2, Epoch{1}, 2));
+  EXPECT_EQ(state.committed_step, Step{1});
+}
+
 TEST(ReplicatedStateTest, KeepsTheCommitsThatAVoterHasNotSaved) {
   ReplicatedState state = make_state();
   for (std::uint64_t step = 1; step <= 50; ++step) state.apply_entry(make_commit_entry(2, Epoch{1}, step, Step{20}));

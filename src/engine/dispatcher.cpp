@@ -24,7 +24,7 @@ std::vector<TracedJob> list_traced_jobs(JobBatch& batch) {
   for (const JobBatch::Item& item : batch.get_finished_items()) {
     const Activation& activation = *item.work.activation;
     const std::uint32_t kernel = activation.execution.get_graph().get_tasks()[item.work.task].kernel;
-    jobs.push_back({.activation = activation.id, .end_time = item.cpu_time, .kernel = kernel});
+    jobs.push_back({.activation = activation.id, .kernel = kernel, .cpu_time = item.cpu_time});
   }
   return jobs;
 }
@@ -315,7 +315,7 @@ Job* Dispatcher::assign_compute_tasks(Worker& worker, LockState lock_state) {
 void Dispatcher::trace_jobs(Worker& worker, std::vector<TracedJob> jobs) {
   Duration time = std::exchange(worker.traced_start_time, std::nullopt).value().time_since_epoch();
   const Duration end_time = context_.platform.clock.get_time().time_since_epoch();
-  const auto get_weight = [](const TracedJob& job) { return std::max(job.end_time, Duration(1)); };
+  const auto get_weight = [](const TracedJob& job) { return std::max(job.cpu_time, Duration(1)); };
   Duration remaining_weight{};
   for (const TracedJob& job : jobs) remaining_weight += get_weight(job);
   for (TracedJob& job : jobs) {

@@ -25,7 +25,11 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
       spill_files_(context.platform, [this] { context_.platform.executor.wake_worker(); }),
       reducer_(context.platform, context.messenger, spill_files_, context.resident_traffic_bytes,
                {.is_locally_complete =
-                    [this](ReductionKey key) { return get_table().get_counts().have_all_contributed(key); },
+                    [this](ReductionKey key) {
+                      const bool is_complete = get_table().get_counts().have_all_contributed(key);
+                      if (is_complete) context_.trace.begin_reduction(key);
+                      return is_complete;
+                    },
                 .on_results = [this] { deliver_results(); },
                 .on_marked_step = [this](Step step) { window_.add_marked_step(step); },
                 .on_load = [this] { deliver_loaded_results(); },
@@ -36,7 +40,12 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                .deliver_state = [this](const RoutedState& state) { receive_state(state); },
                .count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
                .on_congestion_end = [this] { context_.platform.executor.wake_worker(); },
-               .on_backlog_load = std::bind_front(&Engine::deliver_loaded_messages, this)}),
+               .on_backlog_load = std::bind_front(&Engine::deliver_loaded_messages, this),
+               .on_batch =
+                   [this](bool is_sent, Step step, NodeId peer, std::uint64_t batch_index) {
+                     context_.trace.add_request(is_sent ? RequestKind::kHaloSend : RequestKind::kHaloReceipt, step,
+                                                std::nullopt, peer, batch_index);
+                   }}),
       window_(context, reducer_),
       effect_timer_(context.platform.clock,
                     [this] {
@@ -184,6 +193,7 @@ bool Engine::deliver_message(PatchMessage& message) {
 }
 
 void Engine::deliver_results() {
+  context_.trace.end_reductions([this](ReductionKey key) { return reducer_.has_result(key); });
   {
     const SafePoint safe_point = core_.enter_safe_point();
     core_.deliver_results();

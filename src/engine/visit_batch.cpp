@@ -239,7 +239,7 @@ void VisitBatch::count_compute_task(Visit& visit, Duration cpu_time) {
 void VisitBatch::trace_job(const Visit& visit, JobKind kind, std::uint32_t kernel, Duration cpu_time) {
   if (!is_traced_) return;
   results_.traced_jobs.push_back(
-      {.activation = visit.activation->execution.get_id(), .end_time = cpu_time, .kernel = kernel, .kind = kind});
+      {.activation = visit.activation->execution.get_id(), .kernel = kernel, .kind = kind, .cpu_time = cpu_time});
 }
 
 }  // namespace nudge

@@ -78,7 +78,7 @@ class VisitBatch final : public Job {
     KernelTimes kernel_times;
     std::uint64_t reexecuted_task_count = 0;
     StagePosition newest_stage;  ///< Of the compute tasks.
-    /// Without start times. The end time is the CPU time.
+    /// Without start and end times.
     std::vector<TracedJob> traced_jobs;
   };
 

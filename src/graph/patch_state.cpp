@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/buffer_packer.h"
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
 
@@ -222,10 +223,8 @@ void PatchState::append_chunks(Block& block, std::vector<Chunk>& chunks) {
   std::uint64_t offset = 0;
   for (ChunkState& state : block.chunks) {
     Chunk& chunk = chunks.emplace_back();
-    if (state.status != ChunkStatus::kStored) {
+    if (state.status != ChunkStatus::kStored)
       chunk.data = block.data.slice(offset, std::min(kChunkSizeBytes, block.data.size() - offset));
-      if (!shares_block) chunk.data = Buffer::copy_from(chunk.data.get_bytes());
-    }
     if (state.status == ChunkStatus::kChanged) {
       state.hash = hash_bytes(chunk.data.get_bytes());
       charge_simulated_time(Duration(chunk.data.size() / kHashedBytesPerNanosecond));
@@ -236,6 +235,10 @@ void PatchState::append_chunks(Block& block, std::vector<Chunk>& chunks) {
     chunk.hash = state.hash;
     offset += kChunkSizeBytes;
   }
+  if (shares_block) return;
+  BufferPacker packer;
+  for (Chunk& chunk : std::span(chunks).last(block.chunks.size())) packer.add_buffer(chunk.data);
+  packer.finish_packing();
 }
 
 }  // namespace nudge

@@ -18,9 +18,8 @@ constexpr int kMinProbeRoundCount = 8;
 constexpr int kMaxProbeRoundCount = 2048;
 /// A failed round of probes cancels this many passed ones. Healthy machines fail a few.
 constexpr int kFailedRoundPenalty = 4;
-/// An exclusion within kBackoffPeriod of a readmission multiplies the number of rounds by this.
+/// An exclusion within the readmission_backoff_period multiplies the number of rounds by this.
 constexpr int kBackoffFactor = 4;
-constexpr Duration kBackoffPeriod = std::chrono::minutes(10);
 /// More than computation can be ahead of storage.
 constexpr std::uint64_t kHandoverStepCount = 12;
 
@@ -31,10 +30,13 @@ const char* get_resource_name(Resource resource) {
   return kNames.at(static_cast<std::size_t>(resource));
 }
 
-ExclusionPolicy::ExclusionPolicy(const Platform& platform, ControlPlane& control)
-    : platform_(platform), control_(control), request_timer_(platform.clock, [this] {
-        control_.request_slow_resources(view_->get_epoch(), requested_changes_);
-      }) {}
+ExclusionPolicy::ExclusionPolicy(const Platform& platform, ControlPlane& control, const HealthTimeouts& timeouts)
+    : platform_(platform),
+      control_(control),
+      timeouts_(timeouts),
+      analyzer_(timeouts),
+      request_timer_(platform.clock,
+                     [this] { control_.request_slow_resources(view_->get_epoch(), requested_changes_); }) {}
 
 void ExclusionPolicy::on_view(const ViewPointer& view) {
   degraded_nodes_.clear();
@@ -63,7 +65,7 @@ void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples, Ste
   // The work of a recovery is uneven, and is no sign of a slow node.
   if (!requested_changes_.empty() || platform_.clock.get_time() < replay_end_time_) return;
   exclude_suspects(analyzer_.add_round(samples, estimate_exclusion_seconds()));
-  const double seconds = to_seconds(WaitAnalyzer::kRoundDuration);
+  const double seconds = to_seconds(timeouts_.sample_interval);
   const double task_fraction = analyzer_.get_task_fraction();
   uncommitted_overhead_seconds_ += std::max(1 - analyzer_.get_idle_fraction() - task_fraction, 0.0) * seconds;
   for (const NodeId node : degraded_nodes_) {
@@ -90,7 +92,8 @@ double ExclusionPolicy::estimate_exclusion_seconds() const {
 }
 
 bool ExclusionPolicy::is_recently_readmitted(const Exclusion& exclusion) const {
-  return exclusion.readmission_time && platform_.clock.get_time() - *exclusion.readmission_time < kBackoffPeriod;
+  return exclusion.readmission_time &&
+         platform_.clock.get_time() - *exclusion.readmission_time < timeouts_.readmission_backoff_period;
 }
 
 void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {

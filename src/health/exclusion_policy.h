@@ -11,7 +11,7 @@ namespace nudge {
 
 class ExclusionPolicy {
  public:
-  ExclusionPolicy(const Platform& platform, ControlPlane& control);
+  ExclusionPolicy(const Platform& platform, ControlPlane& control, const HealthTimeouts& timeouts);
 
   void on_view(const ViewPointer& view);
   /// For a commit or a checkpoint.
@@ -40,6 +40,7 @@ class ExclusionPolicy {
 
   const Platform& platform_;
   ControlPlane& control_;
+  HealthTimeouts timeouts_;
   ViewPointer view_;
   std::set<NodeId> degraded_nodes_;
   WaitAnalyzer analyzer_;

@@ -31,13 +31,14 @@ struct HealthMonitor::Report {
 };
 
 HealthMonitor::HealthMonitor(const Platform& platform, Messenger& messenger, ControlPlane& control,
-                             HealthCallbacks callbacks)
+                             const HealthTimeouts& timeouts, HealthCallbacks callbacks)
     : platform_(platform),
       messenger_(messenger),
+      timeouts_(timeouts),
       callbacks_(std::move(callbacks)),
-      meter_(platform, messenger),
-      prober_(platform, messenger, meter_),
-      policy_(platform, control),
+      meter_(platform, messenger, timeouts),
+      prober_(platform, messenger, meter_, timeouts),
+      policy_(platform, control, timeouts),
       sample_timer_(platform.clock, [this] { take_sample(); }) {
   messenger.set_observer(meter_);
   messenger.subscribe<Report>([this](NodeId source, const Report& report) { add_samples(source, report.samples); });
@@ -59,13 +60,13 @@ void HealthMonitor::on_view(const ViewPointer& view) {
   samples_.clear();
   meter_.take_sample(callbacks_.get_counters());
   epoch_start_time_ = platform_.clock.get_time();
-  sample_timer_.start(WaitAnalyzer::kRoundDuration);
+  sample_timer_.start(timeouts_.sample_interval);
 }
 
 void HealthMonitor::take_sample() {
   // All members count the rounds from the start of the epoch, so their samples cover about the same time.
-  sample_timer_.start(WaitAnalyzer::kRoundDuration -
-                      (platform_.clock.get_time() - epoch_start_time_) % WaitAnalyzer::kRoundDuration);
+  sample_timer_.start(timeouts_.sample_interval -
+                      (platform_.clock.get_time() - epoch_start_time_) % timeouts_.sample_interval);
   if (!awaited_sources_.contains(messenger_.get_self())) forward_samples();
 
   const std::optional<double> probed_stall_ratio = prober_.take_stall_ratio();
@@ -100,7 +101,7 @@ void HealthMonitor::forward_samples() {
   }
   // Reductions and commit reports take the same tree, so the report seldom needs a write of its own.
   const auto values = std::views::values(samples);
-  messenger_.send_within(*parent_, Report{{values.begin(), values.end()}}, WaitAnalyzer::kRoundDuration / 2);
+  messenger_.send_within(*parent_, Report{{values.begin(), values.end()}}, timeouts_.sample_interval / 2);
 }
 
 std::vector<std::string> list_health_warnings(const View& view) {

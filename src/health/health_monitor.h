@@ -18,7 +18,8 @@ struct HealthCallbacks {
 
 class HealthMonitor final : public WaitObserver {
  public:
-  HealthMonitor(const Platform& platform, Messenger& messenger, ControlPlane& control, HealthCallbacks callbacks);
+  HealthMonitor(const Platform& platform, Messenger& messenger, ControlPlane& control, const HealthTimeouts& timeouts,
+                HealthCallbacks callbacks);
 
   void on_view(const ViewPointer& view);
   /// For a commit or a checkpoint.
@@ -38,6 +39,7 @@ class HealthMonitor final : public WaitObserver {
 
   const Platform& platform_;
   Messenger& messenger_;
+  HealthTimeouts timeouts_;
   HealthCallbacks callbacks_;
   WaitMeter meter_;
   NodeProber prober_;

@@ -10,29 +10,23 @@ namespace {
 
 constexpr const char* kHealthProbeFileName = "health-probe";
 /// Many small probes find packet loss, and a large one in each cycle finds a low bandwidth.
-constexpr Duration kEchoInterval = std::chrono::milliseconds(40);
 constexpr std::size_t kProbesPerCycle = 20;
-/// The large probe grows while it returns in kMaxEchoTime, and shrinks otherwise, so that it never delays heartbeats.
 constexpr double kMinLargeProbeBytes = 16 << 10;
 constexpr double kMaxLargeProbeBytes = 1 << 20;
-constexpr Duration kMaxEchoTime = std::chrono::milliseconds(250);
 constexpr double kMaxWriteBytes = 4 << 20;
 constexpr double kMaxWritesPerSecond = 20;
 constexpr std::size_t kProbedPeerCount = 3;
-constexpr Duration kLatenessTick = std::chrono::milliseconds(5);
-/// Several time slices, because the kernel prefers a thread that has slept.
-constexpr Duration kSpinTime = std::chrono::milliseconds(30);
 /// A longer gap between two readings of the clock is a preemption.
 constexpr Duration kMinPreemptionTime = std::chrono::milliseconds(1);
 constexpr double kPreemptionWeight = 0.25;
 
 /// Returns the preempted time per running time of a busy thread, up to 3.
-double measure_preemption(const Clock& clock) {
+double measure_preemption(const Clock& clock, Duration spin_time) {
   if (charge_simulated_time(Duration::zero())) return 0;
   const TimePoint start_time = clock.get_time();
   TimePoint time = start_time;
   Duration preempted_time{};
-  while (time - start_time < kSpinTime) {
+  while (time - start_time < spin_time) {
     const TimePoint previous_time = std::exchange(time, clock.get_time());
     if (time - previous_time > kMinPreemptionTime) preempted_time += time - previous_time;
   }
@@ -52,19 +46,20 @@ struct NodeProber::Echo {
   NUDGE_FIELDS(is_reply, payload)
 };
 
-NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter& meter)
+NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter& meter, const HealthTimeouts& timeouts)
     : platform_(platform),
       messenger_(messenger),
       meter_(meter),
+      timeouts_(timeouts),
       large_probe_bytes_(kMinLargeProbeBytes),
       probe_timer_(platform.clock, [this] { send_probe(); }),
       disk_timer_(platform.clock, [this] { probe_disk(); }),
       lateness_timer_(platform.clock, [this] { record_timer_lateness(); }) {
   messenger.subscribe<Echo>([this](NodeId source, const Echo& echo) {
     if (!echo.is_reply) return messenger_.send(source, Echo{true, echo.payload});
-    probe_timer_.start(kEchoInterval);
+    probe_timer_.start(timeouts_.echo_interval);
     if (echo.payload.empty()) return;
-    const double factor = platform_.clock.get_time() - large_probe_time_ < kMaxEchoTime ? 4 : 0.5;
+    const double factor = platform_.clock.get_time() - large_probe_time_ < timeouts_.max_echo_time ? 4 : 0.5;
     large_probe_bytes_ = std::clamp(factor * large_probe_bytes_, kMinLargeProbeBytes, kMaxLargeProbeBytes);
   });
 }
@@ -81,9 +76,9 @@ void NodeProber::on_view(const View& view) {
     if (member.is_active()) peers_.push_back(member.id);
   }
   tick_time_ = platform_.clock.get_time();
-  lateness_timer_.start(kLatenessTick);
-  probe_timer_.start(kEchoInterval);
-  disk_timer_.start(kEchoInterval);
+  lateness_timer_.start(timeouts_.lateness_tick);
+  probe_timer_.start(timeouts_.echo_interval);
+  disk_timer_.start(timeouts_.echo_interval);
 }
 
 void NodeProber::send_probe() {
@@ -92,7 +87,8 @@ void NodeProber::send_probe() {
   if (++probe_count_ % kProbesPerCycle != 0)
     return messenger_.send(peers_[(1 + probe_count_ % 2) % peers_.size()], Echo{});
   record_timer_lateness();
-  preemption_ratio_ = std::lerp(preemption_ratio_, measure_preemption(platform_.clock), kPreemptionWeight);
+  preemption_ratio_ =
+      std::lerp(preemption_ratio_, measure_preemption(platform_.clock, timeouts_.spin_time), kPreemptionWeight);
   tick_time_ = platform_.clock.get_time();
   messenger_.send(peers_.front(), Echo{.payload = create_probe(large_probe_bytes_)});
   large_probe_time_ = tick_time_;
@@ -101,10 +97,12 @@ void NodeProber::send_probe() {
 void NodeProber::probe_disk() {
   // A throttled disk passes small bursts, so a degraded node repeats its former load.
   const DiskLoad load = meter_.get_peak_disk_load();
-  const double writes_per_second = std::clamp(load.write_count, 1.0, kMaxWritesPerSecond);
+  const double sample_seconds = to_seconds(timeouts_.sample_interval);
+  const double writes_per_second = std::clamp(load.write_count / sample_seconds, 1.0, kMaxWritesPerSecond);
   if (lateness_timer_.is_pending()) disk_timer_.start(from_seconds(1 / writes_per_second));
   if (std::exchange(is_writing_, true)) return;
-  const Buffer probe = create_probe(std::clamp(load.size_bytes / writes_per_second, 1.0, kMaxWriteBytes));
+  const Buffer probe =
+      create_probe(std::clamp(load.size_bytes / sample_seconds / writes_per_second, 1.0, kMaxWriteBytes));
   const TimePoint start_time = platform_.clock.get_time();
   // A disk that fails at once delays nobody, and storage avoids it.
   platform_.disk.write(kHealthProbeFileName, 0, {probe}, [=, this](std::error_code /*error*/) {
@@ -116,14 +114,14 @@ void NodeProber::probe_disk() {
 void NodeProber::record_timer_lateness() {
   const TimePoint now = platform_.clock.get_time();
   const Duration interval = now - std::exchange(tick_time_, now);
-  (interval > 2 * kLatenessTick ? frozen_time_ : running_time_) += interval;
-  lateness_timer_.start(kLatenessTick);
+  (interval > 2 * timeouts_.lateness_tick ? frozen_time_ : running_time_) += interval;
+  lateness_timer_.start(timeouts_.lateness_tick);
 }
 
 std::optional<double> NodeProber::take_stall_ratio() {
   if (!lateness_timer_.is_pending()) return std::nullopt;
   record_timer_lateness();
-  const double freeze_ratio = to_seconds(frozen_time_) / to_seconds(std::max(running_time_, kLatenessTick));
+  const double freeze_ratio = to_seconds(frozen_time_) / to_seconds(std::max(running_time_, timeouts_.lateness_tick));
   running_time_ = frozen_time_ = {};
   return std::max(freeze_ratio, preemption_ratio_);
 }

@@ -9,7 +9,7 @@ namespace nudge {
 
 class NodeProber {
  public:
-  NodeProber(const Platform& platform, Messenger& messenger, WaitMeter& meter);
+  NodeProber(const Platform& platform, Messenger& messenger, WaitMeter& meter, const HealthTimeouts& timeouts);
 
   /// Probes while this node is degraded.
   void on_view(const View& view);
@@ -27,6 +27,7 @@ class NodeProber {
   const Platform& platform_;
   Messenger& messenger_;
   WaitMeter& meter_;
+  HealthTimeouts timeouts_;
   std::vector<NodeId> peers_;
   std::size_t probe_count_ = 0;
   double large_probe_bytes_;

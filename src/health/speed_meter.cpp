@@ -12,7 +12,6 @@ constexpr int kComparisonCount = 7;
 constexpr double kToleratedSlowdown = 3;
 constexpr double kReadmittedSlowdown = 2;
 constexpr double kEstimateWeight = 0.2;
-constexpr Duration kMinRequestInterval = std::chrono::seconds(5);
 
 /// Cold caches and interrupts can add this much to any task.
 constexpr Duration kTaskTimeNoise = std::chrono::microseconds(200);
@@ -30,8 +29,8 @@ struct SpeedMeter::Comparison {
   NUDGE_FIELDS(ratio)
 };
 
-SpeedMeter::SpeedMeter(const Clock& clock, Messenger& messenger)
-    : clock_(clock), messenger_(messenger), ratios_(kComparisonCount, 1.0) {
+SpeedMeter::SpeedMeter(const Clock& clock, Messenger& messenger, const HealthTimeouts& timeouts)
+    : clock_(clock), messenger_(messenger), timeouts_(timeouts), ratios_(kComparisonCount, 1.0) {
   messenger.subscribe<Comparison>([this](NodeId /*source*/, Comparison comparison) { add_ratio(comparison.ratio); });
 }
 
@@ -57,7 +56,7 @@ void SpeedMeter::add_ratio(double ratio) {
 
 void SpeedMeter::request_audits() {
   if (clock_.get_time() < next_request_time_ || estimate_slowdown() > 1) return;
-  next_request_time_ = clock_.get_time() + kMinRequestInterval;
+  next_request_time_ = clock_.get_time() + timeouts_.min_audit_request_interval;
   missing_audit_count_ = kComparisonCount / 2 + 2;
 }
 

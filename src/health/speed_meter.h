@@ -4,13 +4,14 @@
 #include <deque>
 
 #include "collective/view.h"
+#include "health/health_timeouts.h"
 #include "transport/messenger.h"
 
 namespace nudge {
 
 class SpeedMeter {
  public:
-  SpeedMeter(const Clock& clock, Messenger& messenger);
+  SpeedMeter(const Clock& clock, Messenger& messenger, const HealthTimeouts& timeouts);
 
   void on_view(const ViewPointer& view) { view_ = view; }
 
@@ -34,6 +35,7 @@ class SpeedMeter {
 
   const Clock& clock_;
   Messenger& messenger_;
+  HealthTimeouts timeouts_;
   ViewPointer view_;
   std::deque<double> ratios_;
   double estimated_log_ratio_ = 0;  ///< A moving average.

@@ -67,18 +67,17 @@ std::vector<Suspect> WaitAnalyzer::add_round(const std::map<NodeId, WaitSample>&
   }
   charge_links(samples);
 
-  const double seconds = to_seconds(kRoundDuration);
   const std::map<NodeId, double> loss_fractions = estimate_loss_fractions(samples);
   for (auto& [node, record] : records_) {
     if (!loss_fractions.contains(node))
-      record.lost_seconds = kLossDecay * record.lost_seconds - kToleratedLossFraction * seconds;
+      record.lost_seconds = kLossDecay * record.lost_seconds - kToleratedLossFraction * round_seconds_;
   }
   std::erase_if(records_, [](const auto& entry) { return entry.second.lost_seconds <= 0; });
   std::vector<Suspect> suspects;
   std::vector<Suspect> sharing_suspects;
   for (const auto& [node, loss_fraction] : loss_fractions) {
     NodeRecord& record = records_[node];
-    record.lost_seconds += loss_fraction * seconds;
+    record.lost_seconds += loss_fraction * round_seconds_;
     for (const auto& [resource, excess] : excesses_.at(node)) {
       Excess& sum = record.excess_sums[resource];
       sum = {sum.time_fraction + excess.time_fraction, std::max(sum.delay_ratio, excess.delay_ratio)};
@@ -185,7 +184,7 @@ void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
   std::vector<std::tuple<NodeId, NodeId, Excess>> slow_links;
   std::map<NodeId, double> traffic_fractions = estimate_traffic_fractions(samples);
   std::map<NodeId, double> evidence;
-  for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / to_seconds(kRoundDuration);
+  for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / round_seconds_;
   for (const NodeId node : degraded_nodes_) evidence[node] = 1;
   for (const auto& [node, sample] : samples) {
     for (auto [peer, wait, bytes_per_second] : sample.slowest_links) {

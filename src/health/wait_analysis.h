@@ -19,8 +19,7 @@ struct Suspect {
 
 class WaitAnalyzer {
  public:
-  /// Rounds are this far apart.
-  static constexpr Duration kRoundDuration = std::chrono::seconds(1);
+  explicit WaitAnalyzer(const HealthTimeouts& timeouts = {}) : round_seconds_(to_seconds(timeouts.sample_interval)) {}
 
   /// See is_representative.
   void set_member_count(std::size_t member_count) { member_count_ = member_count; }
@@ -75,6 +74,7 @@ class WaitAnalyzer {
   [[nodiscard]] std::map<NodeId, double> estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const;
   [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);
 
+  double round_seconds_;
   std::size_t member_count_ = 0;
   std::set<NodeId> degraded_nodes_;
   TypicalNode typical_;

@@ -8,7 +8,6 @@ namespace nudge {
 namespace {
 
 constexpr double kBytesPerUnit = 256 << 10;
-constexpr Duration kClockDifferenceLifetime = std::chrono::seconds(30);
 constexpr std::size_t kReportedLinkCount = 2;
 /// A hypervisor may stall a machine while it maps new memory. That would follow the work to any other node.
 constexpr double kSecondsPerNewByte = 10e-9;
@@ -57,7 +56,7 @@ void WaitMeter::on_message(NodeId source, const MessageTimes& times, std::uint64
   } else if (clock_difference < peer.min_clock_difference.value_or(Duration::max())) {
     peer.min_clock_difference = clock_difference;
     peer.fastest_message_bytes = static_cast<float>(size_bytes);
-    peer.expiry_time = now + kClockDifferenceLifetime;
+    peer.expiry_time = now + timeouts_.clock_difference_lifetime;
   }
   if (!times.min_clock_difference) return;
   const double round_trip_seconds = std::max(to_seconds(clock_difference + *times.min_clock_difference), 0.0);

@@ -65,8 +65,8 @@ struct DiskLoad {
 
 class WaitMeter final : public MessageObserver {
  public:
-  WaitMeter(const Platform& platform, Messenger& messenger)
-      : platform_(platform), speed_meter_(platform.clock, messenger) {}
+  WaitMeter(const Platform& platform, Messenger& messenger, const HealthTimeouts& timeouts)
+      : platform_(platform), timeouts_(timeouts), speed_meter_(platform.clock, messenger, timeouts) {}
 
   void on_view(const ViewPointer& view);
 
@@ -96,7 +96,7 @@ class WaitMeter final : public MessageObserver {
     std::uint64_t peak_rss_bytes = 0;
   };
   struct Peer {
-    /// See MessageTimes. It expires, because clocks drift.
+    /// See MessageTimes.
     std::optional<Duration> min_clock_difference;
     float fastest_message_bytes = 0;
     TimePoint expiry_time;
@@ -109,6 +109,7 @@ class WaitMeter final : public MessageObserver {
   void add_link_waits(double seconds, WaitSample& sample);
 
   const Platform& platform_;
+  HealthTimeouts timeouts_;
   SpeedMeter speed_meter_;
   ViewPointer view_;
   Reading start_;

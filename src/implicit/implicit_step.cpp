@@ -309,6 +309,7 @@ ControlBuilder SimulationBase::add_implicit_step(const std::string& name, const 
   const int component_count = program_->fields[problem.state.index].component_count;
   if (const auto count = std::ssize(problem.absolute_tolerance); count != 1 && count != component_count)
     throw Error(fmt::format("'{}' has {} absolute tolerances, but needs 1 or {}", name, count, component_count));
+  program_->scalars[problem.time.index].implicit_step = name;
   IterationOptions options{.name = name,
                            .unknown = problem.state,
                            .apply_operator = problem.implicit_rate,

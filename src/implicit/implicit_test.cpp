@@ -280,6 +280,22 @@ TEST(ImplicitStep, RetriesAfterARateThatIsNotFiniteAndNamesTheResidualsIfThatFai
                   AllOf(HasSubstr("'react' has found no acceptable step"), HasSubstr("Newton residuals were"))));
 }
 
+TEST(ImplicitStep, ScheduleRefusesItsTimeAndAdvancesAnother) {
+  const auto get_rates = [](double, const CellEquations::Values&) { return CellEquations::Values{1, 0, 0}; };
+  for (const bool shares_time : {false, true}) {
+    CellEquations equations({0, 0, 0}, 1, get_rates, {}, {.duration = [](const GlobalState&) { return 0.25; }});
+    const Scalar time = shares_time ? equations.time : equations.simulation.add_scalar("schedule_time");
+    equations.simulation.add_control(
+        [time](Control& control) { TimeSchedule{.stop_time = 1}.advance_time(control, time, 0.25); });
+    const auto run_to_stop_time = [&] { return run_simulation(equations.simulation, 10); };
+    if (shares_time) {
+      EXPECT_THAT(run_to_stop_time, ThrowsMessage<Error>(HasSubstr("'react' would both advance the scalar 'time'")));
+    } else {
+      EXPECT_NEAR(equations.get_values(run_to_stop_time().back())[0], 1, 1e-6);
+    }
+  }
+}
+
 TEST(ImplicitStep, GivesBoundaryKernelsTheTimeOfEachStage) {
   // u = t + x^2 / 2 solves du/dt = d2u/dx2, also on the grid.
   Simulation<2> simulation(

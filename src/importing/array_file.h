@@ -22,7 +22,7 @@ class ArrayFile {
   [[nodiscard]] virtual std::optional<double> read_scalar(const std::string& name) const = 0;
   /// Throws Error if the file is truncated. It reads next to no values.
   virtual void check_completeness() const = 0;
-  /// Identifies the file by its structure and by a sample of its values.
+  /// Identifies the file. See fingerprint_files.
   [[nodiscard]] virtual std::string compute_fingerprint() const = 0;
 
   /// The size of the domain in the cells of each level, from the coarsest on. That level has all its cells.

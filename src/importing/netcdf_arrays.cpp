@@ -95,9 +95,19 @@ class NetcdfArrays final : public ArrayFile {
       if (variable && std::ranges::count(variable->dimensions, field_name + "_component", &NetcdfDimension::name) == 0)
         variable.reset();
     }
-    if (!variable) throw_error("it has no variable '{}', only {}", name, fmt::join(dataset_.list_variables(), ", "));
+    if (!variable) {
+      const std::vector<std::string> names = dataset_.list_variables();
+      if (names.empty()) throw_error("it has no variable '{}', nor any other that the NetCDF library can read", name);
+      throw_error("it has no variable '{}', only {}", name, fmt::join(names, ", "));
+    }
+    dataset_.check_storage(variable->path);
     SelectedArray array = select_indices(*variable, selections);
     assign_axes(*variable, array);
+    for (const std::size_t index : array.axis_dimensions) {
+      if (!dataset_.has_descending_coordinate(array.path, variable->dimensions[index])) continue;
+      throw_error("the coordinate '{}' decreases, so '{}' would be mirrored. Reverse that dimension in the file",
+                  variable->dimensions[index].name, array.path);
+    }
     arrays_.push_back(std::move(array));
     return static_cast<int>(arrays_.size()) - 1;
   }
@@ -105,6 +115,7 @@ class NetcdfArrays final : public ArrayFile {
   [[nodiscard]] std::optional<double> read_scalar(const std::string& name) const override {
     const std::optional<NetcdfVariable> variable = dataset_.find_variable(name);
     if (!variable) return std::nullopt;
+    dataset_.check_storage(name);
     const SelectedArray array = select_indices(*variable, selections_);
     if (std::ranges::count(array.shape, 1) != std::ssize(array.shape))
       throw_error("a scalar needs one value, but '{}' has {}", name, describe_dimensions(*variable, array));
@@ -116,12 +127,7 @@ class NetcdfArrays final : public ArrayFile {
   void check_completeness() const override { file_.check_size(dataset_.compute_min_size_bytes()); }
 
   [[nodiscard]] std::string compute_fingerprint() const override {
-    constexpr std::uint64_t kSampleCount = 16;
-    constexpr std::uint64_t kSampleBytes = 16 << 10;
-    std::string samples = std::to_string(file_.get_size_bytes());
-    for (std::uint64_t index = 0; index < kSampleCount; ++index)
-      samples += file_.read_text(file_.get_size_bytes() * index / kSampleCount, kSampleBytes);
-    return hash_text(samples);
+    return fingerprint_files({{file_.get_path(), file_.get_version()}});
   }
 
   [[nodiscard]] std::vector<Index> list_level_shapes() const override { return {domain_.root_shape}; }
@@ -137,7 +143,7 @@ class NetcdfArrays final : public ArrayFile {
         *outputs[slot].get_address(cell) = block->values[index];
       });
     }
-    file_.check_is_unchanged();
+    check_file_version(file_.get_path(), file_.get_version());
   }
 
  private:

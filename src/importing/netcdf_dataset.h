@@ -12,6 +12,8 @@ namespace nudge::mesh {
 struct NetcdfDimension {
   std::string name;
   std::size_t length = 0;
+
+  friend bool operator==(const NetcdfDimension&, const NetcdfDimension&) = default;
 };
 
 struct NetcdfVariable {
@@ -30,10 +32,14 @@ class NetcdfDataset {
   [[nodiscard]] std::optional<NetcdfVariable> find_variable(const std::string& path) const;
   /// The paths of all variables.
   [[nodiscard]] std::vector<std::string> list_variables() const;
-  /// Fills `values` with a dense array of `shape`, after applying the attributes scale_factor and add_offset. Throws
-  /// Error for a value that equals the variable's fill value, which stands for missing data.
+  /// Throws Error if the values of the variable `path`, which must exist, may be in another file.
+  void check_storage(const std::string& path) const;
+  /// Fills `values` with a dense array of `shape`, after applying the attributes _Unsigned, scale_factor and
+  /// add_offset. Throws Error for missing data: a fill value, a missing_value, or one outside the valid range.
   void read_values(const std::string& path, const std::vector<std::size_t>& start,
                    const std::vector<std::size_t>& shape, std::span<double> values) const;
+  /// True if the variable that is named as `dimension`, in the group of `path` or above, decreases strictly.
+  [[nodiscard]] bool has_descending_coordinate(const std::string& path, const NetcdfDimension& dimension) const;
   /// A lower bound of the size of a file in a classic format, and otherwise zero. The library reads the missing part
   /// of such a file as zeros, while it refuses a truncated HDF5 file.
   [[nodiscard]] std::uint64_t compute_min_size_bytes() const;

@@ -88,8 +88,8 @@ class GridIndex {
 
 class PlotfileReader final : public ArrayFile {
  public:
-  PlotfileReader(const std::filesystem::path& path, const ImportedDomain& domain) : header_file_(path / "Header") {
-    const std::string text = header_file_.read_text();
+  PlotfileReader(const std::filesystem::path& path, const ImportedDomain& domain) {
+    const std::string text = SourceFile(path / "Header").read_text();
     header_ = parse_plotfile_header(path / "Header", text);
     check_domain(domain);
     hashes_ = hash_text(text);
@@ -118,8 +118,9 @@ class PlotfileReader final : public ArrayFile {
     }
   }
 
-  /// The headers of the levels usually have the extremes of each grid and variable.
-  [[nodiscard]] std::string compute_fingerprint() const override { return hash_text(hashes_); }
+  [[nodiscard]] std::string compute_fingerprint() const override {
+    return hash_text(hashes_) + fingerprint_files(data_files_);
+  }
 
   [[nodiscard]] std::vector<Index> list_level_shapes() const override {
     std::vector<Index> shapes;
@@ -136,7 +137,6 @@ class PlotfileReader final : public ArrayFile {
                    std::span<const OutputView> outputs) const override {
     for (const std::size_t index : levels_[level].index.find_grids(cells))
       read_grid(level, levels_[level].header.grids[index], cells, variables, outputs);
-    header_file_.check_is_unchanged();
   }
 
  private:
@@ -173,6 +173,8 @@ class PlotfileReader final : public ArrayFile {
       if (intersect_grid(grid.cells, domain) != grid.cells)
         throw_error("{} has a box outside the domain", path.string());
       cell_count += grid.cells.count_indices();
+      const auto [entry, is_new] = data_files_.try_emplace(get_data_path(level, grid));
+      if (is_new) entry->second = SourceFile(entry->first).get_version();
     }
     if (level == 0 && cell_count != domain.count_indices())
       throw_error("the boxes of {} have {} cells, and the domain has {}", path.string(), cell_count,
@@ -231,12 +233,13 @@ class PlotfileReader final : public ArrayFile {
         }
       }
     }
+    check_file_version(file.get_path(), data_files_.at(file.get_path()));
   }
 
-  SourceFile header_file_;
   PlotfileHeader header_;
   std::vector<Level> levels_;
   std::string hashes_;  ///< Of all headers.
+  std::map<std::filesystem::path, FileVersion> data_files_;
 };
 
 }  // namespace

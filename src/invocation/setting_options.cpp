@@ -67,12 +67,6 @@ void keep_stored_settings(const std::filesystem::path& directory, RunOptions& op
   update_options(options);
   const std::string error = describe_uncommitted_period(options.keep_every, options.workload.commit_interval);
   if (!error.empty()) throw_error("--keep-every, with the stored settings of {}: {}", directory.string(), error);
-  if (!settings.contains(kArchiveSetting) && !options.settings.named.contains(kArchiveSetting) &&
-      parse_retention_state(run.variables).archived > Step{}) {
-    print_to_stderr(
-        "{}this run has an archive, but release 0.1 did not store its path. Give --archive to continue it\n",
-        kWarningPrefix);
-  }
 }
 
 bool adopt_settings(const SettingsRequest& run, RunOptions& options) {

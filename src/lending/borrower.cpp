@@ -98,7 +98,8 @@ class Borrower::CopyJob final : public Job {
                   .end_time = end_time.time_since_epoch(),
                   .worker_index = static_cast<std::uint16_t>(worker_index),
                   .kind = JobKind::kComputeTask,
-                  .lent_task_id = static_cast<std::uint32_t>(work.task.id)};
+                  .lent_task_id = static_cast<std::uint32_t>(work.task.id),
+                  .cpu_time = result.cpu_time};
     job.kernel = get_kernel();
     return job;
   }
@@ -131,18 +132,25 @@ void Borrower::on_view(const View& view, const std::set<NodeId>& failed_peers) {
   const auto has_left = [&](NodeId owner) { return owner != NodeId{} && !view.find_rank(owner); };
   std::erase_if(queue_, [&](const auto& entry) { return has_left(entry.second.patch->owner); });
   std::erase_if(unsent_results_, [&](const auto& entry) { return has_left(entry.first); });
-  std::erase_if(forwarded_tasks_, [&](const auto& entry) {
-    const auto& [work, thief] = entry.second;
-    if (has_left(work.patch->owner)) return true;
-    const bool is_lost = has_left(thief) || failed_peers.contains(thief);
-    if (is_lost) queue_.emplace(std::pair(work.task.priority, TimePoint::min()), work);
-    return is_lost;
-  });
+  std::erase_if(forwarded_tasks_, [&](const auto& entry) { return has_left(entry.second.work.patch->owner); });
+  std::set<NodeId> failed_thieves = failed_peers;
+  for (const auto& [id, forwarded] : forwarded_tasks_) {
+    if (has_left(forwarded.thief)) failed_thieves.insert(forwarded.thief);
+  }
+  for (const NodeId thief : failed_thieves) on_thief_failure(thief);
   queued_seconds_ = 0;
   for (const auto& [priority, queued] : queue_) queued_seconds_ += queued.get_awaited_seconds();
   for (const auto& job : jobs_) {
     if (job->work.patch && has_left(job->work.patch->owner)) job->work.patch->has_owner_left = true;
   }
+}
+
+void Borrower::on_thief_failure(NodeId thief) {
+  std::vector<TaskResult> results;
+  for (const auto& [id, forwarded] : forwarded_tasks_) {
+    if (forwarded.thief == thief) results.push_back({.id = id, .is_cancelled = true, .is_lost = true});
+  }
+  relay_results(thief, results);
 }
 
 void Borrower::add_tasks(NodeId owner, LentPatch patch) {

@@ -27,9 +27,11 @@ class Borrower {
   Borrower(const EngineContext& context, Engine& engine, const LoanCosts& costs, ResultHandler on_own_result);
   ~Borrower();
 
-  /// Drops the tasks and results of owners that have left, and takes back those forwarded to a thief that has.
-  /// Takes back the tasks of the thieves that have left, or are among `failed_peers`.
+  /// Drops the tasks and results of owners that have left. Calls on_thief_failure for the thieves that have left, or
+  /// are among `failed_peers`.
   void on_view(const View& view, const std::set<NodeId>& failed_peers);
+  /// Reports the tasks that were forwarded to `thief` as lost. One of them may have ended it, so they do not run here.
+  void on_thief_failure(NodeId thief);
   void add_tasks(NodeId owner, LentPatch patch);
   void add_own_tasks(LentPatch patch) { add_tasks({}, std::move(patch)); }
   /// Lends borrowed tasks that have not started to `thief`, and returns their estimated seconds. Their results come

@@ -55,7 +55,9 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
     loans_.add_results(thief, message.results);
   });
   context.messenger.add_link_failure_handler([this](NodeId peer, const Address&, LinkFailure, const std::string&) {
-    if (view_ && view_->find_rank(peer) && failed_peers_.insert(peer).second) loans_.on_thief_failure(peer);
+    if (!view_ || !view_->find_rank(peer) || !failed_peers_.insert(peer).second) return;
+    loans_.on_thief_failure(peer);
+    borrower_.on_thief_failure(peer);
   });
 }
 

@@ -41,19 +41,24 @@ void LoanTable::on_thief_failure(NodeId thief) {
     if (loan.thief != thief) continue;
     loan.start_time = loan.due_time = context_.platform.clock.get_time() + kFailedThiefBackupDelay;
     for (const TaskRecord& record : loan.records) {
-      const Activation* activation = record.activation;
-      if (activation == nullptr || activation->serial != record.serial) continue;
-      std::set<Step>& steps = lost_steps_[activation->id.patch];
-      if (!steps.insert(activation->id.step).second) continue;
-      activations.push_back(activation->id);
-      if (steps.size() != kMaxLostStepCount) continue;
-      context_.platform.process.log(
-          LogLevel::kWarning,
-          fmt::format("tasks of patch {} are no longer lent: two nodes have failed while they held some, such as {}",
-                      activation->id.patch, context_.application.get_kernel_name(record.identity.kernel)));
+      if (add_loss(loan, record)) activations.push_back(record.activation_id);
     }
   }
   on_lost_loans_(activations);
+}
+
+bool LoanTable::add_loss(const Loan& loan, const TaskRecord& record) {
+  const bool is_awaited = record.activation != nullptr && record.activation->serial == record.serial;
+  if (!is_awaited && (loan.state != Loan::State::kAudit || !record.is_on_thief)) return false;
+  std::set<Step>& steps = lost_steps_[record.activation_id.patch];
+  if (!steps.insert(record.activation_id.step).second) return false;
+  if (steps.size() == kMaxLostStepCount) {
+    context_.platform.process.log(
+        LogLevel::kWarning,
+        fmt::format("tasks of patch {} are no longer lent: two nodes have failed while they held some, such as {}",
+                    record.activation_id.patch, context_.application.get_kernel_name(record.identity.kernel)));
+  }
+  return true;
 }
 
 bool LoanTable::may_lend(ActivationId id) const {
@@ -116,8 +121,8 @@ LentPatch LoanTable::add_group(const SafePoint& safe_point, Loan& loan, const Ta
                         activation.tasks[index].estimated_seconds};
     engine_.get_core().lend_task(safe_point, activation, index);
     patch.tasks.push_back(task);
-    loan.records.push_back(
-        {task, get_task_identity(activation, index), &activation, activation.serial, patch.encoded_execution});
+    loan.records.push_back({task, get_task_identity(activation, index), activation.id, &activation, activation.serial,
+                            patch.encoded_execution});
     loan.first_priority = std::min(loan.first_priority, task.priority);
   }
   loan.size_bytes += group.size_bytes;
@@ -132,6 +137,7 @@ LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex
                      .size_bytes = get_size_bytes(encoded),
                      .records = {{.task = lent,
                                   .identity = get_task_identity(activation, task),
+                                  .activation_id = activation.id,
                                   .encoded_execution = encoded,
                                   .is_on_owner = true}},
                      .missing_result_count = 2,
@@ -207,16 +213,18 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
   if (!std::exchange(source == NodeId{} ? record.is_on_owner : record.is_on_thief, false)) return;
 
   --loan.missing_result_count;
+  if (result.is_lost && add_loss(loan, record)) on_lost_loans_({record.activation_id});
   SpeedMeter& speed_meter = context_.wait_meter.get_speed_meter();
   if (source == NodeId{}) {
     speed_meter.add_comparison(loan.thief, result.cpu_time, record.cpu_time);
   } else if (record.first_hash) {
     speed_meter.add_comparison(loan.thief, record.cpu_time, result.cpu_time);
-  } else {
+  } else if (!result.is_lost) {
     speed_meter.add_estimate(from_seconds(record.task.estimated_seconds), result.cpu_time);
   }
-  if (!result.is_cancelled) return use_result(loan, record, result);
-  count_backup(loan, record);
+  const bool replaces_lost_task = source == NodeId{} && !record.is_on_thief && !record.first_hash;
+  if (!result.is_cancelled) use_result(loan, record, result);
+  if (result.is_cancelled || replaces_lost_task) count_backup(loan, record);
 }
 
 void LoanTable::count_backup(const Loan& loan, const TaskRecord& record) {
@@ -247,6 +255,8 @@ void LoanTable::use_result(Loan& loan, TaskRecord& record, TaskResult& result) {
   record.first_hash = result.effects_hash;
   record.cpu_time = result.cpu_time;
   if (activation == nullptr || activation->serial != record.serial) return;
+  if (loan.unapplied_count == 0)
+    context_.trace.add_request(RequestKind::kLoan, activation->id.step, loan.start_time, loan.thief);
   try {
     apply_block_effects(activation->execution, record.task.index, result.effects);
   } catch (const Error& error) {

@@ -49,6 +49,7 @@ class LoanTable {
   struct TaskRecord {
     LentTask task;
     TaskIdentity identity;
+    ActivationId activation_id;
     Activation* activation = nullptr;  ///< Null once a result is applied, and in an audit.
     std::uint64_t serial = 0;
     BufferChain encoded_execution;
@@ -73,6 +74,8 @@ class LoanTable {
     bool is_reliable = true;  ///< False once its epoch has ended, as messages may then have been lost.
   };
 
+  /// A node has failed while it held the task. Returns true if that is the first loss of its activation.
+  [[nodiscard]] bool add_loss(const Loan& loan, const TaskRecord& record);
   [[nodiscard]] LentPatch add_group(const SafePoint& safe_point, Loan& loan, const TaskGroup& group);
   [[nodiscard]] TimePoint get_backup_time(const Loan& loan, const TaskRecord& record) const;
   /// The task that the thief runs last among those before `end_priority` that have no result and no backup.

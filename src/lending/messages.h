@@ -52,11 +52,12 @@ struct LoanMessage {
 struct TaskResult {
   LentTaskId id = 0;
   bool is_cancelled = false;  ///< The task has not run.
+  bool is_lost = false;       ///< It was forwarded to a node that has failed, and is left to the owner's backup.
   std::optional<std::string> error;
   Duration cpu_time{};
   Hash128 effects_hash;
   TaskEffects effects;
-  NUDGE_FIELDS(id, is_cancelled, error, cpu_time, effects_hash, effects)
+  NUDGE_FIELDS(id, is_cancelled, is_lost, error, cpu_time, effects_hash, effects)
 };
 
 /// Within an epoch, a thief returns one result for each lent task. A result stays valid in later epochs.

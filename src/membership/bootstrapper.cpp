@@ -263,6 +263,9 @@ Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::o
       is_continuation ? now - growth_time_ >= options_.timeouts.get_election_grace_period() : is_startup_over();
   if (joiners.size() < expected_count && !is_quiet)
     return announce_formation(describe_formation(joiners.size(), expected_count));
+  // A forced restart has no quorum that would include the newest log, and `--nodes` may omit a survivor.
+  if (latest && is_abandoned(joiners) && now - growth_time_ < options_.timeouts.get_silence_timeout())
+    return announce_formation("waiting for further logs after `nudge recover`");
   const bool has_all_voters = latest && !is_abandoned(joiners) && match_voters(latest->log, joiners).is_complete();
   if (!has_all_voters && now < founding_time_) return announce_formation("listening for an existing run");
   return std::nullopt;

@@ -98,16 +98,17 @@ class ReplicatedControlPlane final : public ControlPlane {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
     if (!feed_.get_view()) status.committed_step = std::max(status.committed_step, stored_.acknowledged_step);
+    // The announcement is renewed only on the coordinator's next tick.
+    const bool has_formed = root.state == RootState::kForming && state_ &&
+                            state_->position.generation == root.generation && state_->has_epoch_in_generation();
+    if (has_formed) status.reason.clear();
     if (shutdown_.has_ended() && state_) {
       status.state = state_->outcome == Outcome::kFailed ? RunState::kFailed : RunState::kFinished;
       status.reason = state_->outcome_reason;
     } else if (root.state == RootState::kPaused) {
       status.state = RunState::kPaused;
-    } else if (root.state == RootState::kForming) {
+    } else if (root.state == RootState::kForming && !has_formed) {
       status.state = RunState::kRecovering;
-      // The announcement is renewed only on the coordinator's next tick.
-      if (state_ && state_->position.generation == root.generation && state_->has_epoch_in_generation())
-        status.reason.clear();
     } else if (pause_reason_ && !can_end_pause()) {
       status.state = RunState::kPaused;
       status.reason = *pause_reason_;
@@ -345,6 +346,7 @@ class ReplicatedControlPlane final : public ControlPlane {
       platform_.network.disconnect(id);
       tree_.handle_link_failure(id);
     }
+    root_.handle_new_members(*members);
     tree_.seek_preferred_parent();
   }
 

@@ -50,6 +50,21 @@ TEST_F(FailoverTest, KillingTheCoordinatorAndAnotherNodeNeedsNoTimeout) {
     EXPECT_LT(to_seconds(measure_recovery_time(seed, &Machine::kill)), 0.3) << seed;
 }
 
+// The founding root still has the first join request of each node when it becomes the coordinator.
+TEST_F(FailoverTest, JoinRequestOfADeadIncarnationDoesNotEvictItsSuccessor) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    ControlCluster cluster({.node_count = 3, .seed = seed, .seed_count = 3});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(3));
+    for (int kill_index = 0; kill_index < 3; ++kill_index) {
+      const MachineIndex coordinator = cluster.find_coordinator();
+      cluster.get_machine(coordinator).kill();
+      cluster.start_node(coordinator);
+      ASSERT_TRUE(cluster.wait_until_running(3, 3s)) << "seed " << seed << ", kill " << kill_index;
+    }
+  }
+}
+
 TEST_F(FailoverTest, SilentFailureOfTheCoordinatorAndAnotherNodeIsDetected) {
   for (std::uint64_t seed = 0; seed < 23; ++seed)
     EXPECT_LT(to_seconds(measure_recovery_time(seed, &Machine::cut_power)), 2.5) << seed;

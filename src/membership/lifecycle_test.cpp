@@ -35,6 +35,17 @@ Step read_history(ControlCluster& cluster, MachineIndex index) {
   return step;
 }
 
+TEST(LifecycleTest, RunsAfterItsFirstEpochWithoutWaitingForATick) {
+  for (const std::size_t node_count : {3, 5, 12}) {
+    ControlCluster cluster({.node_count = node_count, .seed = node_count});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return cluster.get_acknowledged_step() != Step{}; }, 60s));
+    cluster.get_simulator().run_for(cluster.get_node_options().timeouts.tick / 10);
+    for (MachineIndex index = 0; index < node_count; ++index)
+      EXPECT_EQ(cluster.get_status(index).state, RunState::kRunning) << "node " << index << " of " << node_count;
+  }
+}
+
 TEST(LifecycleTest, RefusesAJoinerWithAnotherIdentity) {
   ControlCluster cluster({.node_count = 3});
   cluster.start_all_nodes();

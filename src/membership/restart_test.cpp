@@ -281,6 +281,25 @@ TEST_F(SecondHistoryTest, SecondRunOnEmptySeedsStopsWhenItHearsOfTheFirst) {
   EXPECT_THAT(cluster_.get_status(1).reason, HasSubstr("on empty data directories"));
 }
 
+TEST(RestartTest, RecoveryMarkOnAStaleDiskWaitsForALateNodeBeyondTheExpectedCount) {
+  ControlCluster cluster({.node_count = 4, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(4));
+  cluster.get_machine(0).kill();
+  ASSERT_TRUE(cluster.wait_until_running(3));
+  cluster.get_simulator().run_for(60s);
+  const Step step = cluster.get_status(3).committed_step;
+  for (const MachineIndex index : {1, 2, 3}) cluster.get_machine(index).kill();
+  for (const MachineIndex index : {1, 2}) cluster.get_machine(index).get_volume().files.clear();
+  run_recover_command(cluster.get_simulator(), cluster.get_machine(0));
+  cluster.get_node_options().expected_node_count = 3;
+  cluster.start_nodes({0, 1, 2});
+  cluster.get_simulator().run_for(900ms);
+  cluster.start_nodes({3});
+  ASSERT_TRUE(cluster.wait_until_running(4));
+  EXPECT_GE(cluster.get_status(0).committed_step, step);
+}
+
 TEST(RestartTest, UsedRecoveryMarkDoesNotRestartTheLogAgain) {
   // A copy is recognized by itself. The rollback of a snapshot is revealed by a node with the later generation.
   for (const bool is_copy : {true, false}) {

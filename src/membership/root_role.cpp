@@ -59,6 +59,14 @@ void RootRole::handle_request(Request request) {
   }
 }
 
+/// Another coordinator has granted these requests. After a restart of their node, they would evict its successor.
+void RootRole::handle_new_members(const MemberTable& members) {
+  if (coordinator_) return;
+  for (const JoinRequest* request : joiners_.get_joiners()) {
+    if (members.find_member(request->member.id) != nullptr) joiners_.remove_joiner(request->member.id);
+  }
+}
+
 /// A root that has missed the end of its invocation must not refuse the settings of the next one.
 void RootRole::hand_over_if_stale(RunId run_id, const LogPosition& ended_log_position) {
   const std::optional<ReplicatedState> latest = replica_.get_latest_summary(state_);

@@ -19,6 +19,8 @@ class RootRole {
   /// Call after each event of the Raft server.
   void handle_server_change();
   void handle_request(Request request);
+  /// Call when an epoch is acknowledged.
+  void handle_new_members(const MemberTable& members);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
   /// `delay_margin` is the failure detector's.
   void handle_tick(Duration delay_margin);

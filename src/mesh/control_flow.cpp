@@ -9,13 +9,22 @@ namespace {
 class BranchControl final : public StageGlobals<Control, StageOutcome> {
  public:
   BranchControl(PatchStage& stage, const StageOutcome& outcome)
-      : StageGlobals(stage, stage.get_operation(), &outcome), descriptor_(stage.descriptor) {}
+      : StageGlobals(stage, stage.get_operation(), &outcome), program_(stage.program), descriptor_(stage.descriptor) {}
 
   void set_scalar(Scalar scalar, double value) override { descriptor_.scalars[check_scalar(scalar)] = value; }
   void keep_step() override { descriptor_.header.cursor.mark |= kKeepStepMark; }
   void end_run() override { descriptor_.header.cursor.mark |= kEndRunMark; }
+  void check_schedule_time(Scalar time) const override {
+    const ScalarSpec& spec = program_.scalars[check_scalar(time)];
+    if (!spec.implicit_step) return;
+    throw Error(fmt::format(
+        "TimeSchedule::advance_time and the implicit step '{}' would both advance the scalar '{}'. Give "
+        "ImplicitProblem::time a scalar of its own, and set ImplicitProblem::duration to the result of limit_dt",
+        *spec.implicit_step, spec.name));
+  }
 
  private:
+  const Program& program_;
   Descriptor& descriptor_;
 };
 

@@ -30,6 +30,7 @@ inline constexpr std::uint32_t kMaxBranchCount = 1 << 24;
 struct ScalarSpec {
   std::string name;
   double initial_value = 0;
+  std::optional<std::string> implicit_step;  ///< The name of one that advances this scalar as its time.
 };
 
 /// Persistent blocks come first, so that a stored patch lists few empty ones: the payload, then field i at 1 + i.

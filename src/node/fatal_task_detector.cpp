@@ -56,8 +56,9 @@ void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former
   on_status_change();
   if (lost_ids.empty()) return;
   last_loss_time_ = context_.platform.clock.get_time();
-  // A fatal call blocks the commits.
-  if (suspect_calls_.get_loss_count() > 1 && suspect_calls_.has_uncommitted_loss())
+  // A fatal call blocks the commit of its step, but earlier steps may still be committed between the losses.
+  const bool has_named_loss = !read_incident_log().list_open_losses().empty();
+  if (has_named_loss || (suspect_calls_.get_loss_count() > 1 && suspect_calls_.has_uncommitted_loss()))
     next_start_time_ = last_loss_time_ + timeouts_.incident_publication;
   const Step step = std::max(context_.counters.computed_step, view->get_base_step() + 1);
   update_suspects([&](SuspectCalls& calls) { calls.add_loss({std::move(lost_ids), former_table, step}); });
@@ -70,7 +71,11 @@ void FatalTaskDetector::on_commit(Step step) {
 
 void FatalTaskDetector::on_status_change() {
   if (!view_) return;
-  for (const Incident& loss : read_incident_log().list_open_losses())
+  const IncidentLog log = read_incident_log();
+  const std::vector<Incident> losses = log.list_open_losses();
+  if (losses.empty()) returned_ids_.clear();
+  returned_ids_.merge(log.list_returned_losses());
+  for (const Incident& loss : losses)
     update_suspects([&](SuspectCalls& calls) { calls.add_lost_call(loss.step, loss.task); });
   // The witnesses have sent their incidents before their part of the recovery.
   if (next_start_time_ == TimePoint{} || context_.control.get_status().state != RunState::kRunning) return;
@@ -164,7 +169,7 @@ void FatalTaskDetector::announce_call(std::uint64_t serial) {
     return schedule_announcement(serial, last_loss_time_ + delay);
   }
   // A node that was paused or restarted has had the delay to return.
-  if (const std::string losses = log.describe_lasting_losses(own.call.description); !losses.empty())
+  if (const std::string losses = log.describe_lasting_losses(own.call.description, returned_ids_); !losses.empty())
     return release_call(serial, losses);
   // The end goes to the same members, even in a later epoch.
   own.witnesses = find_witnesses();

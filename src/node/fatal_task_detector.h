@@ -65,6 +65,7 @@ class FatalTaskDetector final : private CallListener {
   std::vector<NodeId> witnesses_;                                         ///< Empty until they are needed.
   std::map<std::uint64_t, OwnCall> own_calls_;                            ///< By serial.
   std::map<NodeId, std::map<std::uint64_t, RunningCall>> running_calls_;  ///< By node and serial.
+  std::set<NodeId> returned_ids_;  ///< Lost during a call, and back since then, even if their node has left again.
   TimePoint last_loss_time_;
   TimePoint next_start_time_;  ///< Suspect calls wait for this, or for the end of the recovery.
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "consensus/replicated_state.h"
 
@@ -106,11 +105,22 @@ std::optional<StepFailure> IncidentLog::find_step_failure() const {
   return std::nullopt;
 }
 
-std::string IncidentLog::describe_lasting_losses(const std::string& task) const {
+std::set<NodeId> IncidentLog::list_returned_losses() const {
+  std::set<NodeId> ids;
+  for (const Incident& loss : list_open_losses()) {
+    if (has_member_name(loss) && !is_of_member(loss)) ids.insert(loss.node_id);
+  }
+  return ids;
+}
+
+bool IncidentLog::has_member_name(const Incident& incident) const {
+  return std::ranges::count(view_.get_members(), incident.node_name, &Member::name) > 0;
+}
+
+std::string IncidentLog::describe_lasting_losses(const std::string& task, const std::set<NodeId>& returned_ids) const {
   const Incident* first_loss = nullptr;
   for (const Incident& loss : incidents_) {
-    if (!is_open_loss(loss, task) || std::ranges::count(view_.get_members(), loss.node_name, &Member::name) > 0)
-      continue;
+    if (!is_open_loss(loss, task) || has_member_name(loss) || returned_ids.contains(loss.node_id)) continue;
     if (first_loss == nullptr) first_loss = &loss;
     if (loss.node_name != first_loss->node_name)
       return fmt::format("{} and on {}", first_loss->format_message(), loss.node_name);

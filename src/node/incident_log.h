@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -64,8 +65,12 @@ class IncidentLog {
   /// The application is at fault if one task crashes on two nodes, or if there are more open crashes than the two
   /// node failures that a run tolerates. Losses do not count: their cause may be outside the process.
   [[nodiscard]] std::optional<StepFailure> find_step_failure() const;
-  /// Empty unless two nodes were lost while they ran `task`, and neither has returned.
-  [[nodiscard]] std::string describe_lasting_losses(const std::string& task) const;
+  /// Empty unless two nodes were lost while they ran `task`, and neither has returned. `returned_ids` are
+  /// the results of list_returned_losses in earlier epochs.
+  [[nodiscard]] std::string describe_lasting_losses(const std::string& task,
+                                                    const std::set<NodeId>& returned_ids = {}) const;
+  /// The incarnations of the open losses whose node is a member again.
+  [[nodiscard]] std::set<NodeId> list_returned_losses() const;
   /// The time from the last loss until `task` may run again. Zero unless two nodes were lost while they ran it.
   [[nodiscard]] Duration compute_retry_delay(const std::string& task) const;
   /// Extends `base_timeout` by the evidence that the task of `overdue` is long, not hung.
@@ -83,6 +88,7 @@ class IncidentLog {
   [[nodiscard]] bool is_of_member(const Incident& incident) const {
     return view_.find_rank(incident.node_id).has_value();
   }
+  [[nodiscard]] bool has_member_name(const Incident& incident) const;
   /// True if the node keeps running out of memory, in different tasks.
   [[nodiscard]] bool is_short_of_memory(const std::string& node_name) const;
   /// An incident of the same task and class, crash or hang, on another node. Null if there is none.

@@ -80,7 +80,7 @@ class Node::Components final : public ControlObserver {
         control(create_control_plane(
             platform, messenger,
             add_callbacks(options.control, options.default_final_step, platform.archive, application, checkpoints))),
-        health(platform, messenger, *control,
+        health(platform, messenger, *control, options.health_timeouts,
                {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
                 .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),
         storage(create_storage(
@@ -101,9 +101,13 @@ class Node::Components final : public ControlObserver {
                return router.find_owner(id);
              },
              .on_recomputed_step = [this](CommitRecord step,
-                                          bool is_stored) { verifier.add_step(std::move(step), is_stored); }},
+                                          bool is_stored) { verifier.add_step(std::move(step), is_stored); },
+             .sync = {.on_batch = [this](
+                                      Step step,
+                                      TimePoint send_time) { trace.add_request(RequestKind::kCopy, step, send_time); },
+                      .on_step = [this](Step step) { trace.begin_commit(step); }}},
             options.max_checkpoint_interval, options.archive_timeouts, options.recovery_timeouts)),
-        trace(application),
+        trace(application, platform.clock),
         context{platform,
                 messenger,
                 application,
@@ -175,7 +179,9 @@ class Node::Components final : public ControlObserver {
   void on_status_change() override {
     if (view && !checkpoints.apply_log(*control)) return;
     const RunState state = control->get_status().state;
-    dispatcher.set_halted(state == RunState::kFinished || state == RunState::kFailed);
+    // After a stop, the archive still needs the step that is being computed again.
+    const bool restores_last_step = platform.archive != nullptr && control->get_recovery_point().recomputation;
+    dispatcher.set_halted((state == RunState::kFinished && !restores_last_step) || state == RunState::kFailed);
     dispatcher.set_paused(state == RunState::kPaused || state == RunState::kRecovering);
     storage->on_status_change();
     fatal_tasks.on_status_change();

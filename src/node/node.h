@@ -10,6 +10,7 @@
 #include "balancing/planner.h"
 #include "base/counters.h"
 #include "engine/trace_recorder.h"
+#include "health/health_timeouts.h"
 #include "membership/control_plane.h"
 #include "nudge/core.h"
 #include "platform/platform.h"
@@ -26,6 +27,7 @@ struct NodeOptions {
   ControlOptions control;
   ArchiveTimeouts archive_timeouts;
   RecoveryTimeouts recovery_timeouts;
+  HealthTimeouts health_timeouts;
   Step default_final_step;  ///< The application's, without --steps.
   std::string policy = kDefaultPolicyName;
   /// Tasks up to this time run in visits even on a small patch, since the ready queue costs a few microseconds each.

@@ -1,6 +1,8 @@
 #include "observability/chrome_trace.h"
 
 #include <algorithm>
+#include <array>
+#include <tuple>
 
 #include "telemetry/report.h"
 
@@ -16,6 +18,7 @@ Duration find_earliest_time(const std::map<Rank, NodeTrace>& traces) {
   Duration earliest = Duration::max();
   for (const auto& [rank, trace] : traces) {
     for (const TracedJob& job : trace.jobs) earliest = std::min(earliest, job.start_time);
+    for (const TracedRequest& request : trace.requests) earliest = std::min(earliest, request.start_time);
     for (const TracedMigration& migration : trace.migrations) earliest = std::min(earliest, migration.time);
   }
   return earliest;
@@ -43,7 +46,70 @@ Json describe_job(const TracedJob& job, const NodeTrace& trace, Duration origin,
           {"cat", job.kind == JobKind::kComputeTask && !is_redundant ? "compute" : "runtime"},
           {"ts", to_microseconds(job.start_time - origin)},
           {"dur", to_microseconds(job.end_time - job.start_time)},
+          {"tdur", to_microseconds(job.cpu_time)},
           {"args", {{"step", job.activation.step.value}, {"patch", std::to_string(job.activation.patch.value)}}}};
+}
+
+/// The sender, the recipient, the step and the index of a halo batch.
+using HaloBatchKey = std::tuple<NodeId, NodeId, Step, std::uint64_t>;
+
+std::map<HaloBatchKey, Duration> find_halo_send_times(const std::vector<Member>& members,
+                                                      const std::map<Rank, NodeTrace>& traces) {
+  std::map<HaloBatchKey, Duration> send_times;
+  for (const auto& [rank, trace] : traces) {
+    for (const TracedRequest& request : trace.requests) {
+      if (request.kind == RequestKind::kHaloSend)
+        send_times[{members.at(rank).id, request.peer, request.step, request.batch_index}] = request.end_time;
+    }
+  }
+  return send_times;
+}
+
+/// A halo batch appears at its recipient, and only if its sender is traced too.
+std::vector<TracedRequest> list_requests(NodeId node, const NodeTrace& trace,
+                                         const std::map<HaloBatchKey, Duration>& halo_send_times) {
+  std::vector<TracedRequest> requests;
+  for (TracedRequest request : trace.requests) {
+    if (request.kind == RequestKind::kHaloSend) continue;
+    if (request.kind == RequestKind::kHaloReceipt) {
+      const auto send = halo_send_times.find({request.peer, node, request.step, request.batch_index});
+      if (send == halo_send_times.end()) continue;
+      // The error of the clocks' offsets can exceed the delay.
+      request.start_time = std::min(send->second, request.end_time);
+    }
+    requests.push_back(request);
+  }
+  return requests;
+}
+
+const char* get_request_name(RequestKind kind) {
+  switch (kind) {
+    case RequestKind::kLoan:
+      return "loan";
+    case RequestKind::kReduction:
+      return "reduction";
+    case RequestKind::kCopy:
+      return "copy";
+    case RequestKind::kCommit:
+      return "commit";
+    default:
+      return "halo";
+  }
+}
+
+/// Requests overlap, so each is a pair of asynchronous events with the same `id`.
+std::array<Json, 2> describe_request(const TracedRequest& request, const std::string& peer_name, std::uint64_t id,
+                                     Duration origin) {
+  Json end = {{"ph", "e"},
+              {"name", get_request_name(request.kind)},
+              {"cat", "request"},
+              {"id", id},
+              {"ts", to_microseconds(request.end_time - origin)}};
+  Json begin = end;
+  begin.update(
+      {{"ph", "b"}, {"ts", to_microseconds(request.start_time - origin)}, {"args", {{"step", request.step.value}}}});
+  if (!peer_name.empty()) begin["args"]["peer"] = peer_name;
+  return {begin, end};
 }
 
 Json describe_migration(const TracedMigration& migration, const std::string& thief_name, Duration origin) {
@@ -71,6 +137,8 @@ void write_chrome_trace(const std::vector<Member>& members, const std::map<Rank,
   for (const Member& member : members) names[member.id] = member.name;
   const Duration origin = find_earliest_time(traces);
   const auto first_executions = find_first_executions(traces);
+  const auto halo_send_times = find_halo_send_times(members, traces);
+  std::uint64_t request_count = 0;
   const char* separator = "\n";
   write_text(R"({"displayTimeUnit":"ms","traceEvents":[)");
   for (const auto& entry : traces) {
@@ -92,6 +160,10 @@ void write_chrome_trace(const std::vector<Member>& members, const std::map<Rank,
       const bool is_redundant =
           job.lent_task_id != 0 && first_executions.at({job.activation, job.lent_task_id}) != &job;
       write_event(describe_job(job, trace, origin, is_redundant), job.worker_index);
+    }
+    for (const TracedRequest& request : list_requests(member.id, trace, halo_send_times)) {
+      for (Json& event : describe_request(request, names[request.peer], ++request_count, origin))
+        write_event(std::move(event), member.worker_count);
     }
     for (const TracedMigration& migration : trace.migrations) {
       write_event(describe_migration(migration, names[migration.thief], origin), member.worker_count);

@@ -419,5 +419,26 @@ TEST(RandomStream, GivesThePublishedWordsOfPhilox) {
               testing::ElementsAre(0x16554d9eca36314cU, 0xdb20fe9d672d0fdcU, 0xd7e772cee186176bU, 0x7e68b68aec7ba23bU));
 }
 
+TEST(RandomStream, GivesTheSameWordsInBatches) {
+  struct Particle {
+    ParticleId id;
+  };
+  RandomStream generator({1, 2}, {});
+  std::vector<Particle> particles(100 * detail::ParticleStreams::kBatchSize + 7);
+  for (Particle& particle : particles) particle.id = generator();
+  particles[0].id = ~ParticleId{0};
+  const RandomStream::Key key{generator(), generator()};
+  const RandomStream::Position position{0, generator(), generator()};
+  RandomStream shared_stream(key, position);
+  detail::ParticleStreams streams(shared_stream);
+  for (std::size_t index = 0; index < particles.size(); ++index) {
+    RandomStream& stream = streams.restart_stream<Particle>(particles, index);
+    RandomStream expected_stream(key, {particles[index].id, position[1], position[2]});
+    // No batch follows a particle without a draw, and over 4 draws exceed the words of a batch.
+    for (std::uint64_t draw_count = generator() % 2 * (generator() % 10); draw_count > 0; --draw_count)
+      ASSERT_EQ(stream(), expected_stream()) << "particle " << index;
+  }
+}
+
 }  // namespace
 }  // namespace nudge::mesh

@@ -11,12 +11,12 @@ namespace nudge {
 
 using MessageType = std::uint16_t;
 
-/// The threads that move the large messages of a node with `worker_count` workers. With few workers the event loop
+/// The threads that move the bulk messages of a node with `worker_count` workers. With few workers the event loop
 /// keeps up, and a second connection would only compete with the halos.
 [[nodiscard]] constexpr std::size_t count_link_threads(std::size_t worker_count) {
-  constexpr std::size_t kWorkersPerThread = 4;
+  constexpr std::size_t kMinWorkerCount = 4;
   constexpr std::size_t kMaxThreadCount = 8;
-  return std::min(worker_count / kWorkersPerThread, kMaxThreadCount);
+  return worker_count < kMinWorkerCount ? 0 : std::min(2 * worker_count / 5, kMaxThreadCount);
 }
 
 /// Carries authenticated messages in one direction, to the NetworkHandler of one peer. It promises no delivery and no

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "platform/cpu_clock.h"
+#include "platform/process_tuning.h"
 
 namespace nudge {
 namespace {
@@ -40,10 +41,11 @@ Buffer list_entry_names(const std::filesystem::path& directory) {
 }  // namespace
 
 std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std::filesystem::path& directory,
-                                                     FileAccess access, std::shared_ptr<DiskStatistics> statistics) {
+                                                     FileAccess access, std::shared_ptr<DiskStatistics> statistics,
+                                                     bool is_background) {
   auto disk_thread = std::make_shared<DiskThread>(loop, directory, access, std::move(statistics));
   try {
-    std::thread(&DiskThread::run_rounds, disk_thread).detach();
+    std::thread(&DiskThread::run_rounds, disk_thread, is_background).detach();
   } catch (const std::system_error& error) {
     // Callers take a std::system_error for an error of the disk.
     throw_error("cannot start a thread for disk I/O: {}; check `ulimit -u`, `-d` and `-v`", error.what());
@@ -83,7 +85,8 @@ bool DiskThread::is_stalled() const {
   return progress_time_.load() < std::chrono::steady_clock::now() - kDiskStallTimeout;
 }
 
-void DiskThread::run_rounds() {
+void DiskThread::run_rounds(bool is_background) {
+  if (is_background) make_background_thread();
   ::pthread_setname_np(::pthread_self(), "nudge-disk");
   for (Round round; !(round = take_round()).empty();) {
     execute_and_sync(round);

@@ -45,10 +45,11 @@ struct DiskOperation {
 /// Executes the operations in rounds, with one sync per written file and one wake-up of the loop. Thread-safe.
 class DiskThread final : public Waker {
  public:
-  /// The thread shares the ownership of the result until it ends.
+  /// The thread shares the ownership of the result until it ends. For `is_background`, see make_background_thread.
   [[nodiscard]] static std::shared_ptr<DiskThread> start_thread(EventLoop& loop, const std::filesystem::path& directory,
                                                                 FileAccess access,
-                                                                std::shared_ptr<DiskStatistics> statistics);
+                                                                std::shared_ptr<DiskStatistics> statistics,
+                                                                bool is_background);
   DiskThread(EventLoop& loop, const std::filesystem::path& directory, FileAccess access,
              std::shared_ptr<DiskStatistics> statistics);
 
@@ -63,7 +64,7 @@ class DiskThread final : public Waker {
  private:
   using Round = std::vector<DiskOperation>;
 
-  void run_rounds();
+  void run_rounds(bool is_background);
   /// Returns false if no operation arrives within `timeout`.
   [[nodiscard]] bool wait_for_operation(Duration timeout);
   /// An open file would keep a shared file system from being unmounted.

@@ -9,11 +9,13 @@
 #include <map>
 
 #include "platform/blocking_call.h"
+#include "platform/data_link.h"
 #include "platform/disk_queue_selector.h"
 #include "platform/disk_thread.h"
 #include "platform/file_origin.h"
 #include "platform/file_system_info.h"
 #include "platform/host_lock.h"
+#include "platform/process_tuning.h"
 
 namespace nudge {
 namespace {
@@ -123,8 +125,13 @@ class LinuxDisk : public ReadOnlyDisk {
         lock_(std::move(lock)),
         file_system_info_(lock_ ? identify_file_system(directory) : FileSystemInfo{}),
         selector_(worker_count) {
-    while (queues_.size() < selector_.get_queue_count()) queues_.push_back({start_thread()});
-    scratch_thread_ = lock_ ? start_thread() : queues_.front().thread;
+    // A write to RAM only takes CPU time, like a bulk link. A device would idle while its thread waits for a core.
+    const bool writes_in_background =
+        file_system_info_.is_in_memory && count_link_threads(worker_count) >= kMinBackgroundLinkThreadCount;
+    while (queues_.size() < selector_.get_queue_count())
+      queues_.push_back(
+          {start_thread(writes_in_background && queues_.size() != DiskQueueSelector::kControlQueueIndex)});
+    scratch_thread_ = lock_ ? start_thread(false) : queues_.front().thread;
   }
 
   ~LinuxDisk() override {
@@ -190,9 +197,9 @@ class LinuxDisk : public ReadOnlyDisk {
     std::vector<DiskOperation> unsubmitted;  ///< Under the node lock.
   };
 
-  [[nodiscard]] std::shared_ptr<DiskThread> start_thread() {
+  [[nodiscard]] std::shared_ptr<DiskThread> start_thread(bool is_background) {
     return DiskThread::start_thread(loop_, get_directory(), lock_ ? FileAccess::kPrivate : FileAccess::kShared,
-                                    statistics_);
+                                    statistics_, is_background);
   }
 
   /// The operations of one callback reach the threads together, so that they share a round.

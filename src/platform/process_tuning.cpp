@@ -117,4 +117,11 @@ void raise_descriptor_limit() {
 // On Linux the nice value belongs to the thread.
 void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kWorkerNiceIncrement); }
 
+void make_background_thread() {
+  const sched_param parameters{};
+  // Another policy is the operator's choice.
+  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
+  lower_thread_priority();
+}
+
 }  // namespace nudge

@@ -30,5 +30,10 @@ void raise_descriptor_limit();
 
 /// Lets the process's other threads preempt the calling thread.
 void lower_thread_priority();
+/// Gives the calling thread the priority of a worker, and keeps it from preempting one when it wakes. So it fills the
+/// time that the workers leave, and has an equal share of a busy core. See journal/link-threads.md.
+void make_background_thread();
+/// Fewer link threads for bulk messages would limit the rate of the commits if they had to wait for a core.
+inline constexpr std::size_t kMinBackgroundLinkThreadCount = 3;
 
 }  // namespace nudge

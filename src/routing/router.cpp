@@ -115,6 +115,7 @@ void Router::flush() {
 
 void Router::send_batch(NodeId peer, RouteBatch batch) {
   batch.mark = deliveries_.create_mark(peer, replayer_.has_unsent_parts() ? 0 : retained_.get_last_serial());
+  if (!batch.groups.empty()) callbacks_.on_batch(true, batch.groups.front().step, peer, batch.mark.batch_index);
   const CostFunction cost(platform_.network.get_link_estimate(), platform_.executor.get_worker_count());
   const auto compressed = compressor_.compress_batch(batch, cost.estimate_seconds({.transferred_bytes = 1}));
   compressed ? messenger_.send(peer, *compressed) : messenger_.send(peer, batch);
@@ -123,6 +124,8 @@ void Router::send_batch(NodeId peer, RouteBatch batch) {
 
 void Router::receive_batch(NodeId sender, RouteBatch batch) {
   deliveries_.receive_mark(sender, batch.mark);
+  if (!batch.messages.empty())
+    callbacks_.on_batch(false, batch.messages.front().destination.step, sender, batch.mark.batch_index);
   for (const RoutedState& state : batch.states) callbacks_.deliver_state(state);
   constexpr std::size_t kPrefetchDistance = 8;
   std::vector<PatchMessage>& messages = batch.messages;

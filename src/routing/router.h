@@ -42,6 +42,8 @@ class Router {
     std::function<void()> on_congestion_end;
     /// take_backlog_message has these messages again, unless they have been taken.
     std::function<void(const std::vector<PatchMessage>&)> on_backlog_load;
+    /// For traces: a batch leaves or arrives. `step` is that of its first message.
+    std::function<void(bool is_sent, Step step, NodeId peer, std::uint64_t batch_index)> on_batch;
   };
 
   Router(const Platform& platform, Messenger& messenger, const Application& application, SpillFiles& spill_files,

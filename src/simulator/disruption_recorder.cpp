@@ -49,6 +49,8 @@ void DisruptionRecorder::on_view(Machine& machine, const ViewPointer& view) {
     const std::optional<Duration> end_time =
         outages_.find_end_time(simulator_.get_fabric().find_machine(member.address).value_or(0));
     ++disruptions_.eviction_count;
+    // A fault such as a partition can cause the eviction of any machine.
+    if (injector_.has_fault_since(machine.get_time() - kEvictionLatency)) continue;
     if (!end_time || machine.get_time() > *end_time + kEvictionLatency) ++disruptions_.false_eviction_count;
   }
 }

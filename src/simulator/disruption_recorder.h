@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "simulator/fault_injector.h"
 #include "simulator/outage.h"
 #include "simulator/simulated_cluster.h"
 
@@ -20,7 +21,7 @@ struct Disruptions {
   Duration first_view_time{};
   std::uint64_t epoch_count = 0;
   std::uint64_t eviction_count = 0;
-  /// Of machines without an outage at that time or in the 10 s before.
+  /// With no outage of the machine, and no injected fault of any machine, at that time or in the 10 s before.
   std::uint64_t false_eviction_count = 0;
   std::uint64_t opened_link_count = 0;  ///< Attempts, each counted at the end that connects.
   std::vector<CommitGap> commit_gaps;   ///< In step order. The first begins with the first view.
@@ -31,7 +32,8 @@ struct Disruptions {
 
 class DisruptionRecorder final : public ClusterObserver {
  public:
-  DisruptionRecorder(Simulator& simulator, const OutageScheduler& outages) : simulator_(simulator), outages_(outages) {}
+  DisruptionRecorder(Simulator& simulator, const OutageScheduler& outages, const FaultInjector& injector)
+      : simulator_(simulator), outages_(outages), injector_(injector) {}
 
   [[nodiscard]] Disruptions get_disruptions() const;
 
@@ -41,6 +43,7 @@ class DisruptionRecorder final : public ClusterObserver {
  private:
   Simulator& simulator_;
   const OutageScheduler& outages_;
+  const FaultInjector& injector_;
   ViewPointer view_;
   Disruptions disruptions_;
 };

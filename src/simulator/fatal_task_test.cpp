@@ -16,23 +16,34 @@ using namespace std::chrono_literals;
 constexpr Step kFatalStep{4};
 constexpr Step kLastStepOfRun{24};
 
+struct FatalTaskOptions {
+  /// Unless it is zero, one more node fails after the task has ended that many.
+  std::size_t failure_death_count = 0;
+  /// The first execution ends its node only when the second one begins.
+  bool awaits_backup = false;
+  /// The task is fatal only on nodes that have borrowed it.
+  bool spares_owners = false;
+  /// Runs first, and gets the machines that the task has ended so far.
+  std::function<void(SimulatedCluster&, const std::vector<Machine*>&)> inject_faults;
+};
+
 class FatalTaskRun final : ClusterObserver {
  public:
   using TaskPredicate = std::function<bool(const TaskContext&)>;
 
-  /// With `failure_death_count`, one more node fails after the task has ended that many. With `awaits_backup`, the
-  /// first execution ends its node only when the second one begins.
-  FatalTaskRun(const std::string& policy, std::uint64_t seed, TaskPredicate is_fatal,
-               std::size_t failure_death_count = 0, bool awaits_backup = false)
+  FatalTaskRun(const std::string& policy, std::uint64_t seed, TaskPredicate is_fatal, FatalTaskOptions options = {})
       : is_fatal_(std::move(is_fatal)),
-        awaits_backup_(awaits_backup),
+        options_(std::move(options)),
         cluster_(*application_, create_options(policy, seed)) {
     cluster_.add_observer(*this);
     cluster_.start_nodes();
-    if (failure_death_count > 0) cut_power_after(failure_death_count, seed);
+    if (options_.failure_death_count > 0) cut_power_after(options_.failure_death_count, seed);
+    if (options_.inject_faults) options_.inject_faults(cluster_, ended_machines_);
     for (int second = 0; second < 100 && !has_ended(); ++second) cluster_.get_simulator().run_for(1s);
   }
 
+  /// From kFatalStep on.
+  [[nodiscard]] std::size_t count_owners(PatchId patch) { return owners_[patch].size(); }
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
   [[nodiscard]] std::size_t count_dead_nodes() { return kNodeCount - cluster_.list_running_machines().size(); }
   /// True if a backup ended the owner before the loss of the thief was known, so that both left in one epoch.
@@ -67,13 +78,15 @@ class FatalTaskRun final : ClusterObserver {
 
   void on_node_start(Machine& machine, NodeEnvironment& environment) override {
     const auto run_task = [this, &machine](const Application& inner, TaskContext& task) {
-      if (is_fatal_(task)) {
+      const TaskKey key = get_task_key(task);
+      if (!is_running_task_copy() && key.step >= kFatalStep) owners_[key.patch].insert(&machine);
+      if (is_fatal_(task) && !(options_.spares_owners && owners_[key.patch].contains(&machine))) {
         copy_death_count_ += is_running_task_copy() ? 1 : 0;
-        if (std::exchange(awaits_backup_, false)) {
+        if (std::exchange(options_.awaits_backup, false)) {
           (waiting_machine_ = &machine)->pause();
         } else {
           if (waiting_machine_ != nullptr) waiting_machine_->kill();
-          machine.kill();
+          ended_machines_.emplace_back(&machine)->kill();
         }
       }
       inner.run_task(task);
@@ -83,8 +96,10 @@ class FatalTaskRun final : ClusterObserver {
   }
 
   TaskPredicate is_fatal_;
-  bool awaits_backup_;
+  FatalTaskOptions options_;
+  std::map<PatchId, std::set<const Machine*>> owners_;
   Machine* waiting_machine_ = nullptr;
+  std::vector<Machine*> ended_machines_;
   std::size_t copy_death_count_ = 0;
   bool has_double_loss_ = false;
   std::shared_ptr<const Application> application_ =
@@ -130,12 +145,39 @@ TEST(FatalTask, IsNamedAndEndsAtMostFourNodesAndABackup) {
   }
 }
 
+/// One disk has syncs of `sync_time_ms` from step 1 on, so the steps before kFatalStep are committed between the
+/// losses.
+std::size_t count_dead_nodes_with_slow_disk(std::uint64_t seed, double sync_time_ms) {
+  const auto slow_down_disks = [&](SimulatedCluster& cluster, const std::vector<Machine*>& /*ended_machines*/) {
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return cluster.get_acknowledged_step() >= Step{1}; }, 10s));
+    const std::vector<Machine*> machines = cluster.list_running_machines();
+    for (Machine* machine : machines) machine->get_volume().slowdown = static_cast<double>(1 + 10 * (seed % 5));
+    machines[seed % machines.size()]->get_volume().slowdown = sync_time_ms;
+  };
+  TaskSelector selector(false);
+  return FatalTaskRun("none", seed, std::bind_front(&TaskSelector::is_selected, &selector),
+                      {.inject_faults = slow_down_disks})
+      .count_dead_nodes();
+}
+
+TEST(FatalTask, EndsAtMostFourNodesAlthoughEarlierStepsAreCommittedMeanwhile) {
+  for (const auto& [seed, sync_time_ms] : {std::pair(62, 400), {97, 160}, {107, 360}})
+    EXPECT_LE(count_dead_nodes_with_slow_disk(seed, sync_time_ms), 4U) << seed;
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(FatalTask, EndsAtMostFourNodesAlthoughTheLogIsSlow) {
+  const std::size_t dead_count = count_dead_nodes_with_slow_disk(31, 720);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 4U), "dead_count");
+}
+
 /// Expected to fail: see docs/known-issues.md.
 TEST(FatalTask, EndsAtMostFourNodesAlthoughItRunsAsABackup) {
   std::size_t max_dead_count = 0;
   for (const bool awaits_backup : {false, true}) {
     TaskSelector selector(true);
-    FatalTaskRun run("shuffle", 2, std::bind_front(&TaskSelector::is_selected, &selector), 0, awaits_backup);
+    FatalTaskRun run("shuffle", 2, std::bind_front(&TaskSelector::is_selected, &selector),
+                     {.awaits_backup = awaits_backup});
     max_dead_count = std::max(max_dead_count, run.count_dead_nodes());
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_dead_count, 4U), "max_dead_count");
@@ -144,7 +186,8 @@ TEST(FatalTask, EndsAtMostFourNodesAlthoughItRunsAsABackup) {
 TEST(FatalTask, IsNamedAlthoughAnotherNodeFailsMeanwhile) {
   for (std::uint64_t seed = 0; seed < 6; ++seed) {
     TaskSelector selector(false);
-    FatalTaskRun run(kDefaultPolicyName, seed, std::bind_front(&TaskSelector::is_selected, &selector), 1 + seed % 3);
+    FatalTaskRun run(kDefaultPolicyName, seed, std::bind_front(&TaskSelector::is_selected, &selector),
+                     {.failure_death_count = 1 + seed % 3});
     EXPECT_LE(run.count_dead_nodes(), 5U) << seed;
     const std::string outcome = run.get_cluster().find_failure_reason();
     EXPECT_THAT(outcome, testing::HasSubstr("was running when its node was lost"))
@@ -152,14 +195,62 @@ TEST(FatalTask, IsNamedAlthoughAnotherNodeFailsMeanwhile) {
   }
 }
 
+TEST(FatalTask, LossOfANodeThatHasReturnedIsNotBlamedOnItsFormerTask) {
+  constexpr std::size_t kLossCount = 4;
+  TaskSelector selector(false);
+  std::size_t loss_count = 0;
+  const auto is_fatal = [&](const TaskContext& task) {
+    return selector.is_selected(task) && loss_count++ < kLossCount;
+  };
+  const auto inject_faults = [&](SimulatedCluster& cluster, const std::vector<Machine*>& ended_machines) {
+    Simulator& simulator = cluster.get_simulator();
+    ASSERT_TRUE(simulator.run_until([&] { return ended_machines.size() == kLossCount; }, 60s));
+    // The task is delayed meanwhile.
+    simulator.run_for(3s);
+    const std::size_t member_count = cluster.get_newest_view()->get_size();
+    cluster.start_node(*ended_machines.back());
+    ASSERT_TRUE(simulator.run_until([&] { return cluster.get_newest_view()->get_size() > member_count; }, 10s));
+    simulator.run_for(1s);
+    ended_machines.back()->kill();
+  };
+  FatalTaskRun run("none", 0, is_fatal, {.inject_faults = inject_faults});
+  EXPECT_EQ(run.get_cluster().find_failure_reason(), "");
+  EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun);
+}
+
+/// Expected to fail: see docs/known-issues.md. The fifth execution would succeed.
+TEST(FatalTask, CorrectTaskIsNotBlamedForNodesThatStayAbsent) {
+  TaskSelector selector(false);
+  std::size_t loss_count = 0;
+  FatalTaskRun run("none", 0, [&](const TaskContext& task) { return selector.is_selected(task) && loss_count++ < 4; });
+  const std::string failure_reason = run.get_cluster().find_failure_reason();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_reason, ""), "was running when its node was lost");
+}
+
 TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLent) {
-  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+  for (const std::uint64_t seed : {0, 1, 2, 3, 246, 288}) {
     TaskSelector selector(true);
-    FatalTaskRun run(kDefaultPolicyName, seed,
-                     [&](const TaskContext& task) { return selector.is_selected(task) && is_running_task_copy(); });
-    EXPECT_THAT(run.count_dead_nodes(), testing::AnyOf(1U, 2U)) << seed;
+    FatalTaskRun run(kDefaultPolicyName, seed, std::bind_front(&TaskSelector::is_selected, &selector),
+                     {.spares_owners = true});
+    EXPECT_GE(run.count_dead_nodes(), 1U) << seed;
+    EXPECT_LE(run.count_dead_nodes(), 2 * run.count_owners(selector.get_patch())) << seed;
     EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun) << seed;
   }
+}
+
+/// Expected to fail: see docs/known-issues.md. The policy moves the patch after every step.
+TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves) {
+  TaskSelector selector(true);
+  FatalTaskRun run("shuffle", 0, std::bind_front(&TaskSelector::is_selected, &selector), {.spares_owners = true});
+  const std::size_t dead_count = run.count_dead_nodes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 2U), "dead_count");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(FatalTask, KernelThatEndsEveryThiefEndsAtMostFourNodes) {
+  FatalTaskRun run(kDefaultPolicyName, 0, [](const TaskContext& /*task*/) { return is_running_task_copy(); });
+  const std::size_t dead_count = run.count_dead_nodes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 4U), "dead_count");
 }
 
 }  // namespace

@@ -174,10 +174,15 @@ void FaultInjector::inject_next_fault() {
   simulator_.schedule(duration, [this, name, undo = inject_fault(kind)] {
     log_fault(fmt::format("{} ends", name));
     if (undo) undo();
-    --active_count_;
+    count_ended_fault();
   });
   --remaining_count_;
   choose_next_trigger();
+}
+
+void FaultInjector::count_ended_fault() {
+  --active_count_;
+  last_end_time_ = simulator_.get_time();
 }
 
 FaultInjector::Undo FaultInjector::inject_fault(FaultKind kind) {
@@ -251,7 +256,7 @@ FaultInjector::Undo FaultInjector::stop_machines(const std::vector<Machine*>& ma
       simulator_.schedule(random_.draw_duration(max_delay), [this, machine] {
         if (!machine->is_running() && std::count(machines_.begin(), machines_.end(), machine) > 0)
           cluster_.start_node(*machine);
-        --active_count_;
+        count_ended_fault();
       });
     }
   };

@@ -68,6 +68,8 @@ class FaultInjector final : public ClusterObserver {
   bool recover_if_voters_are_lost();
   /// True once all faults have ended.
   [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
+  /// True if a fault is active, or one has ended at or after `time`.
+  [[nodiscard]] bool has_fault_since(Duration time) const { return active_count_ > 0 || last_end_time_ >= time; }
 
   /// True if the archive was full or failing when the last step was acknowledged, or afterwards.
   [[nodiscard]] bool has_failed_archive_at_end() const { return has_failed_archive_at_end_; }
@@ -83,6 +85,7 @@ class FaultInjector final : public ClusterObserver {
   [[nodiscard]] bool is_finished() const;
   void trigger_after(Duration max_delay);
   void inject_next_fault();
+  void count_ended_fault();
   /// Returns what ends the fault.
   Undo inject_fault(FaultKind kind);
   Undo stop_machines(const std::vector<Machine*>& machines, bool cuts_power);
@@ -109,6 +112,7 @@ class FaultInjector final : public ClusterObserver {
   std::function<void(Machine&)> data_loss_handler_;
   std::size_t remaining_count_;
   std::size_t active_count_ = 0;
+  std::optional<Duration> last_end_time_;
   std::vector<Machine*> machines_;  ///< Without those that are gone for good.
   std::vector<Machine*> erasable_machines_;
   std::vector<Machine*> drained_machines_;

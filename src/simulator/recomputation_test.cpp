@@ -1,9 +1,13 @@
 // A run that has lost all copies of a record computes its steps again.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "archive/offline_reader.h"
 #include "recovery/recomputation.h"
+#include "simulator/checkers/archive_checker.h"
+#include "simulator/intercepted_application.h"
 #include "simulator/testing/lost_records.h"
+#include "simulator/volume_reader.h"
 #include "stencil/application.h"
 
 namespace nudge {
@@ -53,6 +57,7 @@ class RecomputationTest : public testing::Test {
     EXPECT_TRUE(wait_for_reason("computing lost steps again")) << get_cluster().describe_nodes();
     return find_recomputation(get_cluster()).value_or(Recomputation{.source_step = {999}}).source_step;
   }
+  void check_different_result(Step first_different_step);
 
   std::shared_ptr<const Application> application_ =
       stencil::create_application(stencil::parse_workload("mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
@@ -99,6 +104,35 @@ TEST_F(RecomputationTest, StartsFromTheNewestArchivedStep) {
   run_->run_until_finished();
 }
 
+TEST_F(RecomputationTest, StopCompletesItSoThatTheLastStepIsArchived) {
+  options_.cluster.machine.has_archive = true;
+  get_settings().keep_last = 2;
+  lose_records({20});
+  erase_lost_disks();
+  ASSERT_EQ(wait_for_source_step(), Step{0});
+  const Step last_step = get_cluster().get_acknowledged_step();
+  SimulatedCluster::find_node(*get_cluster().list_running_machines()[0])->get_control().request_stop("stop");
+  get_simulator().run_for(120s);
+  EXPECT_EQ(get_cluster().find_failure_reason(), "");
+  EXPECT_EQ(get_cluster().get_acknowledged_step(), last_step);
+  VolumeReader archive(get_simulator().get_archive());
+  EXPECT_NO_THROW(check_stored_step({&archive}, expected_, last_step));
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST_F(RecomputationTest, StopDuringThePauseBeforeItArchivesTheLastStep) {
+  options_.cluster.machine.has_archive = true;
+  get_settings().keep_last = 2;
+  lose_records({20});
+  erase_lost_disks();
+  ASSERT_TRUE(wait_for_reason("After 60 s, it computes the step again"));
+  const Step last_step = get_cluster().get_acknowledged_step();
+  SimulatedCluster::find_node(*get_cluster().list_running_machines()[0])->get_control().request_stop("stop");
+  get_simulator().run_for(240s);
+  EXPECT_EQ(get_cluster().get_acknowledged_step(), last_step);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_cluster().find_failure_reason(), ""), "cannot archive step");
+}
+
 TEST_F(RecomputationTest, ReplacesRecordsOfWhichEveryCopyIsCorrupt) {
   get_settings().keep_last = 1;
   run_to_step({20});
@@ -133,8 +167,9 @@ TEST_F(RecomputationTest, UsesTheCopiesIfTheyReturn) {
   run_->run_until_finished();
 }
 
-TEST_F(RecomputationTest, DifferentResultFailsTheRunAndIsNeverStored) {
-  lose_records({3});
+void RecomputationTest::check_different_result(Step first_different_step) {
+  const Step last_step = first_different_step + 2;
+  lose_records(last_step);
   const auto other = stencil::create_application(
       stencil::parse_workload("seed = 99\nmesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
                               "cost = {min_ms = 10.0, max_ms = 20.0}"),
@@ -143,15 +178,19 @@ TEST_F(RecomputationTest, DifferentResultFailsTheRunAndIsNeverStored) {
     void on_node_start(Machine& /*machine*/, NodeEnvironment& environment) override { environment.application = other; }
     const Application* other = nullptr;
   } replacement;
-  replacement.other = other.get();
+  const InterceptedApplication changing(*application_, [&](const Application& inner, TaskContext& task) {
+    (task.get_stage().step < first_different_step ? inner : *other).run_task(task);
+  });
+  replacement.other = first_different_step == Step{1} ? other.get() : &changing;
   get_cluster().add_observer(replacement);
   ASSERT_TRUE(wait_for_reason("differs from its commit"));
   get_simulator().run_for(10s);
-  EXPECT_THAT(get_cluster().find_failure_reason(), HasSubstr("step 1 was computed again and differs"));
+  EXPECT_THAT(get_cluster().find_failure_reason(),
+              HasSubstr(fmt::format("step {} was computed again and differs", first_different_step)));
   DiskSet set;
   for (MachineIndex index = 0; index < 9; ++index)
     set.add_volume(index, get_simulator().get_machine(index).get_volume());
-  for (std::uint64_t step = 1; step <= 3; ++step) {
+  for (std::uint64_t step = 1; step <= last_step.value; ++step) {
     OfflineReader reader(set.get_disks());
     for (std::size_t index = 0; index < 9; ++index) {
       for (const RecordSummary& record : reader.list_intact_records(index, {step}))
@@ -159,6 +198,14 @@ TEST_F(RecomputationTest, DifferentResultFailsTheRunAndIsNeverStored) {
     }
   }
   run_.reset();
+}
+
+TEST_F(RecomputationTest, DifferentResultFailsTheRunAndIsNeverStored) { check_different_result({1}); }
+
+TEST_F(RecomputationTest, DifferentResultIsNotStoredWithTheVerifiedStepsBeforeIt) {
+  // A later step is then computed before the checkpoint of its predecessor is logged.
+  options_.cluster.simulator.profile.sync_latency = 100ms;
+  check_different_result({4});
 }
 
 }  // namespace

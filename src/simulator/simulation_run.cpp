@@ -41,7 +41,7 @@ SimulationRun::SimulationRun(const Application& application, const SimulationOpt
       outages_(
           cluster_.get_simulator(), mix_bits(options.cluster.simulator.seed + 2),
           [this] { return cluster_.find_coordinator(); }, options.cluster.nodes_per_rack),
-      recorder_(cluster_.get_simulator(), outages_) {
+      recorder_(cluster_.get_simulator(), outages_, injector_) {
   cluster_.add_observer(recorder_);
   if (options.faults.fault_count == 0) return;
   NUDGE_CHECK(options.cluster.simulator.thread_count == 1);

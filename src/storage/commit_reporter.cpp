@@ -115,6 +115,7 @@ void CommitReporter::report_synced_steps(
     if (!domain_count) continue;
     local.report.domain_count = *domain_count;
     local.is_reported = true;
+    context_.sync_callbacks.on_step(step);
     local.report.step = step;
     local.report.work.summaries = validator_.create_local_report(step);
     reports_.set_own_report(step, local.report);

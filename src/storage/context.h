@@ -17,6 +17,7 @@ struct StorageContext {
   std::unique_ptr<TimeoutDisk> archive;  ///< platform.archive with a timeout, for writing it.
   WaitObserver* wait_observer = nullptr;
   std::function<BlockLayout(BlockId)> get_block_layout;
+  SyncCallbacks sync_callbacks;
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/buffer_packer.h"
 #include "platform/cpu_clock.h"
 #include "storage/segment_format.h"
 
@@ -74,14 +75,31 @@ void RecordCompressor::set_stored_byte_seconds(double seconds) {
 }
 
 void RecordCompressor::compress_record(PatchRecord& record) {
-  auto chunk = record.chunks.begin();
+  BufferPacker packer;
+  std::size_t first_index = 0;
   for (BlockId block = 0; block < record.block_sizes.size(); ++block) {
-    for (std::uint64_t index = 0; index < count_chunks(record.block_sizes[block]); ++index, ++chunk) {
-      if (chunk->is_compressed || chunk->data.size() < kMinCompressedChunkBytes) continue;
-      Buffer frame = create_frame(*chunk, block, index);
-      chunk->is_compressed = !frame.empty() && frame.size() < chunk->data.size();
-      if (chunk->is_compressed) chunk->data = std::move(frame);
-    }
+    const std::size_t chunk_count = count_chunks(record.block_sizes[block]);
+    compress_block(std::span(record.chunks).subspan(first_index, chunk_count), block, packer);
+    first_index += chunk_count;
+  }
+  packer.finish_packing();
+}
+
+void RecordCompressor::compress_block(std::span<Chunk> chunks, BlockId block, BufferPacker& packer) {
+  bool has_new_frame = false;
+  for (std::size_t index = 0; index < chunks.size(); ++index) {
+    Chunk& chunk = chunks[index];
+    if (chunk.is_compressed || chunk.data.size() < kMinCompressedChunkBytes) continue;
+    Buffer frame = create_frame(chunk, block, index);
+    if (frame.empty() || frame.size() >= chunk.data.size()) continue;
+    has_new_frame = chunk.is_compressed = true;
+    chunk.data = std::move(frame);
+    packer.add_buffer(chunk.data);
+  }
+  if (!has_new_frame) return;
+  // One uncompressed chunk would keep the whole block in memory beside the frames, and make the next step copy it.
+  for (Chunk& chunk : chunks) {
+    if (!chunk.is_compressed) packer.add_buffer(chunk.data);
   }
 }
 

@@ -13,6 +13,8 @@
 
 namespace nudge {
 
+class BufferPacker;
+
 using BlockLayoutFunction = std::function<BlockLayout(BlockId)>;
 
 /// The core time that the 3 copies of one byte cost. A link's CPU time always counts. A disk and link threads work
@@ -41,7 +43,7 @@ class RecordCompressor {
       : RecordCompressor(std::bind_front(&Application::get_block_layout, &application)) {}
 
   void set_stored_byte_seconds(double seconds);
-  /// A compressed chunk no longer shares its patch's block.
+  /// If a chunk of a block is compressed, `record` no longer shares that block with its patch.
   void compress_record(PatchRecord& record);
 
  private:
@@ -63,6 +65,7 @@ class RecordCompressor {
     std::optional<ChunkEncoding> encoding;
   };
 
+  void compress_block(std::span<Chunk> chunks, BlockId block, BufferPacker& packer);
   /// Returns no bytes if the chunk is to be stored as it is.
   [[nodiscard]] Buffer create_frame(const Chunk& chunk, BlockId block, std::uint64_t chunk_index);
   /// Holds `guard` on return.

@@ -58,6 +58,18 @@ TEST(RecordCompressor, PacksBitsUnlessAByteIsWorthTheSlowerCodecs) {
   }
 }
 
+TEST(RecordCompressor, UncompressedChunkDoesNotKeepACompressedBlockShared) {
+  RecordCompressor compressor([](BlockId) { return BlockLayout{}; });
+  compressor.set_stored_byte_seconds(200e-9);
+  const SimulatedTimeScope simulated_time;
+  PatchState state;
+  const std::byte* const block = state.resize_block(0, kChunkSizeBytes + 8, Lifetime::kPersistent).data();
+  PatchRecord record = state.create_record({1});
+  compressor.compress_record(record);
+  ASSERT_TRUE(record.chunks[0].is_compressed && !record.chunks[1].is_compressed);
+  EXPECT_EQ(state.write_block(0, {}).data(), block);
+}
+
 TEST(StoredByteCost, CountsTheDiskOnlyWhileCommitsAreAwaited) {
   StoredByteCost cost;
   for (const bool is_awaited : {false, true, false}) {

@@ -242,6 +242,7 @@ RecordWriter::SegmentPointer RecordWriter::open_segment(Step step) {
 }
 
 void RecordWriter::close_segment(const SegmentPointer& segment) {
+  segment->finish_appending();
   if (segment == periodic_segment_) {
     periodic_segment_ = nullptr;
   } else if (segment == rolling_segment_) {

@@ -67,7 +67,7 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
     const std::uint64_t size_bytes = batch.location.get_end_offset() - batch.location.offset;
     max_step_bytes_ = std::max(max_step_bytes_, bytes_by_step_[batch.location.step] += size_bytes);
     last_step_ = std::max(last_step_, batch.location.step);
-    unacknowledged_.push_back({batch.location.get_end_offset(), std::move(batch.bytes)});
+    unacknowledged_.push_back({batch.location.step, batch.location.get_end_offset(), std::move(batch.bytes)});
   }
   if (first_records_end_offset_ == 0) first_records_end_offset_ = encoder_.get_end_offset();
 }
@@ -116,7 +116,8 @@ void ReplicatedSegment::acknowledge_batches(NodeId replica, std::uint64_t end_of
   stalled_replicas_.erase(replica);
   acknowledgement_times_[index] = context_.platform.clock.get_time();
   synced_offset_ = std::ranges::min(acknowledged_offsets_);
-  while (!unacknowledged_.empty() && unacknowledged_.front().end_offset <= synced_offset_) unacknowledged_.pop_front();
+  for (; !unacknowledged_.empty() && unacknowledged_.front().end_offset <= synced_offset_; unacknowledged_.pop_front())
+    context_.sync_callbacks.on_batch(unacknowledged_.front().step, unacknowledged_.front().send_time);
 }
 
 void ReplicatedSegment::resend_batches() {

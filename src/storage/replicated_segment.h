@@ -30,6 +30,8 @@ class ReplicatedSegment {
   /// Stops waiting for the unacknowledged batches. What was acknowledged stays valid, unless the first appended records
   /// are not synced yet. No commit can then depend on the segment, so the replicas are told to delete it.
   void abandon_batches();
+  /// After the last append_records.
+  void finish_appending() { encoder_.release_copied_chunks(); }
   [[nodiscard]] bool is_discarded() const { return is_discarded_; }
 
   /// The replicas that have made no progress for longer than replacing them would take, while another replica has.
@@ -49,6 +51,7 @@ class ReplicatedSegment {
 
  private:
   struct SentBatch {
+    Step step;
     std::uint64_t end_offset;
     BufferChain bytes;
     TimePoint send_time;

@@ -163,5 +163,25 @@ TEST(StorageSafety, BatchBehindACorruptOneIsNotAcknowledged) {
   EXPECT_EQ(cluster.verify_step({2}).min_copies, 3);
 }
 
+TEST(StorageSafety, CorruptRecordIsNotReplacedByAnIntactOneWithAnotherHash) {
+  StorageCluster cluster(3, {.patch_count = 1, .static_chunk_count = 8});
+  StorageCluster other_cluster(3, {.patch_count = 1, .static_chunk_count = 7});
+  for (StorageCluster* written : {&cluster, &other_cluster}) {
+    ASSERT_TRUE(written->commit_steps(1));
+    written->get_simulator().run_for(1s);
+  }
+  for (auto& [name, file] : cluster.get_machine(0).get_volume().files) {
+    if (is_segment_name(name)) file.corrupt_byte(6 * kChunkSizeBytes);
+  }
+  for (const std::size_t index : {1, 2}) {
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files = other_cluster.get_machine(index).get_volume().files;
+    cluster.restart_node(index);
+  }
+  cluster.start_epoch();
+  EXPECT_THROW(std::ignore = cluster.export_from_disks(cluster.list_running_disks(), {1}), Error);
+  EXPECT_THROW(std::ignore = cluster.export_from_cluster({1}, 0), Error);
+}
+
 }  // namespace
 }  // namespace nudge

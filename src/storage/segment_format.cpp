@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/buffer_packer.h"
 #include "base/lz4_block.h"
 #include "platform/disk.h"
 #include "storage/chunk_codec.h"
@@ -198,6 +199,10 @@ std::vector<EncodedBatch> SegmentEncoder::encode_records(const std::vector<Patch
     metadata_.records.push_back(std::move(stored));
   }
   if (!records.empty()) batches.push_back(finish_batch());
+  // Sharing the bytes would keep their whole block alive.
+  BufferPacker packer;
+  for (const Hash128& hash : std::exchange(newly_copied_hashes_, {})) packer.add_buffer(copied_chunks_.at(hash).second);
+  packer.finish_packing();
   return batches;
 }
 
@@ -238,8 +243,8 @@ ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
     const auto copy = copied_chunks_.find(chunk.hash);
     if (copied_bytes_ < kMaxCopiedBytes &&
         (copy == copied_chunks_.end() || copy->second.first.size_bytes != extent.size_bytes)) {
-      // Sharing the bytes would keep their whole block alive.
-      copied_chunks_[chunk.hash] = {extent, Buffer::copy_from(chunk.data.get_bytes())};
+      copied_chunks_[chunk.hash] = {extent, chunk.data};
+      newly_copied_hashes_.push_back(chunk.hash);
       copied_bytes_ += extent.size_bytes;
     }
   }

@@ -127,6 +127,8 @@ class SegmentEncoder {
 
   /// `records` are of one step, and each of their chunks has its data or is in this segment.
   [[nodiscard]] std::vector<EncodedBatch> encode_records(const std::vector<PatchRecord>& records);
+  /// Frees the copies, which only further records need.
+  void release_copied_chunks() { copied_chunks_ = {}; }
 
   [[nodiscard]] std::optional<ChunkExtent> find_chunk(const ChunkKey& key) const;
   [[nodiscard]] const SegmentId& get_id() const { return header_.segment; }
@@ -155,6 +157,7 @@ class SegmentEncoder {
   absl::flat_hash_map<Hash128, FirstChunk> first_chunks_;
   absl::flat_hash_map<ChunkKey, ChunkExtent> later_chunks_;  ///< Those whose hash was in first_chunks_ already.
   absl::flat_hash_map<Hash128, std::pair<ChunkExtent, Buffer>> copied_chunks_;
+  std::vector<Hash128> newly_copied_hashes_;  ///< Their bytes are shared until encode_records returns.
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t referenced_bytes_ = 0;
 };

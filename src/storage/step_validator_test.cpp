@@ -35,6 +35,23 @@ TEST(StepValidator, AcceptsDistinctSpawnsAndOneWayMessagesAcrossNodes) {
   EXPECT_TRUE(cluster.wait_for_commit({1})) << cluster.get_log().failure;
 }
 
+TEST(StepValidator, SendsNoIdThatTheSpawningNodeOwns) {
+  const auto count_sent_bytes = [](std::uint64_t spawn_count) {
+    StorageCluster cluster(kLookupNodeCount, {.patch_count = kLookupPatchCount});
+    finish_first_step(cluster, [&](std::uint64_t index, PatchId, StepSummary& summary) {
+      for (std::uint64_t spawn = 0; spawn < spawn_count; ++spawn)
+        summary.add_successor({(1000 + spawn) * kLookupNodeCount + index}, true);
+    });
+    EXPECT_TRUE(cluster.wait_for_commit({1})) << cluster.get_log().failure;
+    std::uint64_t sent_bytes = 0;
+    for (std::size_t index = 0; index < kLookupNodeCount; ++index) {
+      for (const ProtocolTraffic& traffic : cluster.get_machine(index).get_traffic()) sent_bytes += traffic.sent_bytes;
+    }
+    return sent_bytes;
+  };
+  EXPECT_EQ(count_sent_bytes(1000), count_sent_bytes(1));
+}
+
 TEST(StepValidator, FindsLowestDuplicateAtOwnerWithoutPatches) {
   StorageCluster cluster(kLookupNodeCount, {.patch_count = kLookupPatchCount});
   finish_first_step(cluster, [](std::uint64_t index, PatchId, StepSummary& summary) {
@@ -43,6 +60,17 @@ TEST(StepValidator, FindsLowestDuplicateAtOwnerWithoutPatches) {
   });
   EXPECT_FALSE(cluster.wait_for_commit({1}));
   EXPECT_EQ(cluster.get_log().failure, describe_duplicate_id({kIdOfIdleOwner, {2}}));
+}
+
+TEST(StepValidator, FindsDuplicateOfAnIdThatItsOwnerSpawns) {
+  constexpr std::uint64_t kOwnerIndex = 7;
+  constexpr PatchId kSpawnedId{1000 * kLookupNodeCount + kOwnerIndex};
+  StorageCluster cluster(kLookupNodeCount, {.patch_count = kLookupPatchCount});
+  finish_first_step(cluster, [&](std::uint64_t index, PatchId, StepSummary& summary) {
+    if (index == kOwnerIndex || index == 20) summary.add_successor(kSpawnedId, true);
+  });
+  EXPECT_FALSE(cluster.wait_for_commit({1}));
+  EXPECT_EQ(cluster.get_log().failure, describe_duplicate_id({kSpawnedId, {2}}));
 }
 
 TEST(StepValidator, FindsSpawnWithIdOfContinuingPatch) {

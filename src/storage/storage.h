@@ -86,6 +86,12 @@ using ReductionFinder = std::function<const Buffer*(ReductionKey)>;
 /// unknown. All members get the same result within an epoch.
 using OwnerFinder = std::function<std::optional<NodeId>(ActivationId)>;
 
+/// For traces: this node's records are synced on all replicas.
+struct SyncCallbacks {
+  std::function<void(Step, TimePoint send_time)> on_batch = [](Step, TimePoint) {};
+  std::function<void(Step)> on_step = [](Step) {};
+};
+
 struct StorageCallbacks {
   /// Storage::is_congested changed.
   std::function<void()> on_congestion_change;
@@ -98,6 +104,7 @@ struct StorageCallbacks {
   /// On the root, for each step of a recomputation in order, with all its reductions since the previous stored step.
   /// Without `is_stored` the records wait for Storage::release_recomputed_step, and another call follows.
   std::function<void(CommitRecord, bool is_stored)> on_recomputed_step;
+  SyncCallbacks sync;
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.

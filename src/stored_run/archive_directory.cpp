@@ -65,6 +65,7 @@ void mark_last_step(const std::filesystem::path& data_directory, Step step) {
 }
 
 /// Runs a StoppedArchiver on `data_directory`. With `run_status`, that holds the disks of all nodes.
+/// Throws Error if the run in it cannot be read.
 StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_directory,
                                            const std::filesystem::path& data_directory,
                                            const std::optional<RunStatus>& run_status,
@@ -168,27 +169,25 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
   result.get();
 }
 
-bool check_node_is_readable(const std::filesystem::path& data_directory) try {
-  std::ignore = StoredCluster({data_directory}).has_run();
-  return true;
-} catch (const Error& error) {
-  print_to_stderr("{}this node leaves the archive to the others: {}\n", kWarningPrefix, error.what());
-  return false;
-}
-
 std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
-                                                 const std::filesystem::path& data_directory, TimePoint deadline) {
+                                                 const std::filesystem::path& data_directory, TimePoint deadline,
+                                                 bool is_resumable) {
   if (archive_directory.empty()) return std::nullopt;
   const auto may_retry = [deadline] { return std::chrono::steady_clock::now() < deadline; };
   StoppedArchiveResult result;
   try {
     result = archive_stopped_nodes(archive_directory, data_directory, std::nullopt, deadline, may_retry);
   } catch (const Error& error) {
-    return describe_incomplete_archive(archive_directory, error.what());
+    result = {.error = ArchiveError{error.what()}, .has_unreadable_disk = true};
   }
   if (!result.written_steps.is_empty())
     print_to_stderr("archived {} from the nodes' disks\n", result.written_steps.format_steps());
   if (!result.error) return std::nullopt;
+  // A resume finds out what the archive lacks, so a stop does not fail for this node's disk.
+  if (is_resumable && result.has_unreadable_disk) {
+    print_to_stderr("{}this node leaves the archive to the others: {}\n", kWarningPrefix, result.error->message);
+    return std::nullopt;
+  }
   const std::string message = describe_incomplete_archive(archive_directory, result.error->message);
   if (result.error->kind == ArchiveError::Kind::kUnavailable) return message;
   print_to_stderr("{}{}\n", kWarningPrefix, message);

@@ -32,11 +32,9 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
                                const std::filesystem::path& data_directory, std::optional<TimePoint> time_limit);
 
 /// For a `node` that exits before its cluster has completed the archive. Returns the error of an archive that still
-/// fails at `deadline`, and prints any other outcome.
+/// fails at `deadline`, and prints any other outcome. With `is_resumable`, an unreadable `data_directory` is no error.
 [[nodiscard]] std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
                                                                const std::filesystem::path& data_directory,
-                                                               TimePoint deadline);
-/// Returns false, with a warning, if a node whose disk has failed cannot call contribute_to_archive.
-[[nodiscard]] bool check_node_is_readable(const std::filesystem::path& data_directory);
+                                                               TimePoint deadline, bool is_resumable);
 
 }  // namespace nudge

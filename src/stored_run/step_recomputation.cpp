@@ -5,6 +5,7 @@
 
 #include "base/history_gap.h"
 #include "invocation/progress.h"
+#include "recovery/initial_data_check.h"
 #include "recovery/recomputation.h"
 #include "reference/reference.h"
 #include "stored_run/source_run.h"
@@ -85,6 +86,8 @@ ReferenceStart load_newest_start(Cluster& cluster, const Workload& workload, std
 
 std::vector<PatchRecord> recompute_records(Cluster& cluster, const Workload& workload, Step step,
                                            std::size_t thread_count, ReferenceStart start) {
+  if (const auto error = find_initial_data_error(*workload.application, start.step, cluster.get_variables()))
+    throw_error("cannot compute step {} from step {}: {}", step, start.step, *error);
   std::deque<CommitRecord> commits = read_checked_commits(cluster, start.step, step);
   cluster.end_session();
   const Step final_step = commits.back().step;

@@ -72,6 +72,7 @@ std::vector<std::string> CallTable::list_calls(pid_t pid) const {
 }
 
 void CallTable::record_calls_in(int descriptor) {
+  if (own_table != nullptr) return;
   own_table = map_table(descriptor);
   if (own_table == nullptr) return;
   own_pid = getpid();

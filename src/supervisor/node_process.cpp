@@ -58,6 +58,7 @@ struct NodeStart {
   StartSources sources;
   ScaleClaim scale_claim;
   bool is_scale_assumed = false;  ///< Neither the node's options nor its directories determine it.
+  bool is_node_running = false;   ///< The current incarnation has opened and read its data directory.
 };
 
 /// Takes the options of the invocation from a node that has them. Returns false if none answers. A founding node keeps
@@ -218,20 +219,37 @@ HostOutcome run_incarnation(NodeConfig& config, Workload& workload, const NodeId
   Node node(platform, *workload.application, options);
   Telemetry telemetry(platform, node);
   telemetry.set_timeline(timeline);
+  telemetry.set_handover(state.telemetry_handover);
   ClientService service(platform, node, telemetry, options.control.run_identity, encode_shared_options(config.run));
   NodeSupervisor supervisor(config, state, host, node, telemetry, service);
   FaultMonitor fault_monitor(config, workload, state, host, node, secret);
   node.start();
   supervisor.start();
   endpoint_file.finish_start();
+  start.is_node_running = true;
   HostOutcome outcome = host.run();
   report_to_watchdog(false);
+  state.telemetry_handover = telemetry.create_handover();
   // After an eviction, the next incarnation continues the drain.
   config.is_draining |= service.is_draining();
   shutdown_deadline = start_shutdown_deadline(config, state, outcome);
   fault_monitor.finish_reports();
   if (outcome.has_abandoned_threads) leave_process_image(config, state, outcome);
   return outcome;
+}
+
+/// A node that has been a member was started correctly, so an error while it starts again is likely to be transient.
+HostOutcome retry_failed_restart(NodeStart& start, const ProcessState& state, const std::function<HostOutcome()>& run) {
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt = 1;; ++attempt, std::this_thread::sleep_for(1s)) {
+    start.is_node_running = false;
+    try {
+      return run();
+    } catch (const Error& error) {
+      if (start.is_node_running || state.first_epoch == Epoch{} || attempt == kMaxAttemptCount) throw;
+      print_to_stderr("{}{}. Retrying\n", kWarningPrefix, error.what());
+    }
+  }
 }
 
 /// Fails early if the address is unusable, and chooses the port if it is 0.
@@ -339,13 +357,11 @@ ExitCode end_process(const NodeConfig& config, ProcessState& state, const HostOu
   std::optional<std::string> archive_failure;
   // `run` archives from the directories of all its nodes at once.
   if ((state.end_status || state.stop_reason) && !state.is_archive_settled && !config.is_in_local_cluster) {
-    const TimePoint deadline = compute_retry_deadline(find_wall_deadline(state.start_time, config.process.wall_time_s),
-                                                      outcome.exit_code == ExitCode::kResumable);
-    // A resume finds out what the archive lacks, so a stop does not fail for this node's disk.
-    if (outcome.exit_code != ExitCode::kResumable || config.run.archive_directory.empty() ||
-        check_node_is_readable(config.data_directory)) {
-      archive_failure = contribute_to_archive(config.run.archive_directory, config.data_directory, deadline);
-    }
+    const bool is_resumable = outcome.exit_code == ExitCode::kResumable;
+    const TimePoint deadline =
+        compute_retry_deadline(find_wall_deadline(state.start_time, config.process.wall_time_s), is_resumable);
+    archive_failure =
+        contribute_to_archive(config.run.archive_directory, config.data_directory, deadline, is_resumable);
   }
   if (is_slurm_task()) report_job_end(config, state);
   if (outcome.exit_code == ExitCode::kFailed) throw Error(outcome.reason);
@@ -426,7 +442,9 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   const auto timeline = std::make_shared<TimelineRecorder>();
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
-    outcome = run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
+    outcome = retry_failed_restart(start, state, [&] {
+      return run_incarnation(config, workload, identity, start, secret, state, timeline, endpoint_file);
+    });
     if (outcome.is_restart) outcome = wait_for_writable_directory(config, state).value_or(outcome);
     if (!outcome.is_restart || start.scale_claim.scale == workload.scale) {
       config.is_new_run = false;

@@ -31,10 +31,10 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       node_(node),
       telemetry_(telemetry),
       service_(service),
-      setup_time_(std::chrono::steady_clock::now() - state.start_time),
       wall_timer_(host.get_event_loop(), [this] { request_stop(kWallTimeStopReason); }),
       activity_timer_(host.get_event_loop(), [this] { report_activity(); }),
       progress_timer_(host.get_event_loop(), [this] { check_progress(); }) {
+  if (!state.setup_time) state.setup_time = std::chrono::steady_clock::now() - state.start_time;
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
                             [this, signal_number] { request_stop(describe_stop_signal(config_.name, signal_number)); });
@@ -60,6 +60,7 @@ void NodeSupervisor::start() {
 }
 
 void NodeSupervisor::on_view(const ViewPointer& view) {
+  host_.get_process().log(LogLevel::kDebug, fmt::format("epoch {} begins", view->get_epoch()));
   is_activity_reporter_ = view->find_rank(host_.get_process().get_node_id()).value_or(0) < kActivityReporterCount;
   for (const std::string& consumer : config_.process.consumers) {
     if (final_step_ || kConsumerVariables[consumer].is_set(node_.get_control().get_variables())) continue;
@@ -69,6 +70,10 @@ void NodeSupervisor::on_view(const ViewPointer& view) {
   }
   final_step_ = node_.get_control().get_settings().final_step;
   state_.is_reexecuted = false;
+}
+
+void NodeSupervisor::on_commit(const CommitRecord& commit) {
+  host_.get_process().log(LogLevel::kDebug, fmt::format("step {} is committed", commit.step));
 }
 
 void NodeSupervisor::on_status_change() {
@@ -84,6 +89,7 @@ void NodeSupervisor::on_status_change() {
   const std::string summary =
       has_progress ? "recomputing" : fmt::format("{} {}", static_cast<int>(status.state), status.reason);
   if (std::exchange(printed_status_, summary) == summary || has_ended(status.state)) return;
+  host_.get_process().log(LogLevel::kDebug, format_status(status));
   std::fputs(fmt::format("{}: {}\n", config_.name, format_status(status)).c_str(), stderr);
 }
 
@@ -179,7 +185,7 @@ void NodeSupervisor::write_report() {
     return print_to_stderr("{}: no report was written, as this node joined after the end of the run\n", config_.name);
   }
   state_.end_totals = totals;
-  totals.startup_time += setup_time_;
+  totals.startup_time += state_.setup_time.value_or(Duration::zero());
   try {
     const std::filesystem::path& path = config_.run.workload.report_path;
     call_with_timeout(path, state_.timeouts.output_file, [path, totals] { write_report_file(path, totals); });

@@ -23,6 +23,7 @@ class NodeSupervisor final : public NodeObserver {
   void start();
 
   void on_view(const ViewPointer& view) override;
+  void on_commit(const CommitRecord& commit) override;
   void on_status_change() override;
 
  private:
@@ -48,7 +49,6 @@ class NodeSupervisor final : public NodeObserver {
   Node& node_;
   Telemetry& telemetry_;
   ClientService& service_;
-  Duration setup_time_;  ///< From the start of the process to that of telemetry.
   std::optional<Step> final_step_;
   std::optional<RunStatus> end_status_;
   std::string printed_status_;

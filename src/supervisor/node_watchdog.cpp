@@ -1,6 +1,7 @@
 #include "supervisor/node_watchdog.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -13,6 +14,7 @@
 #include "invocation/output.h"
 #include "platform/fault_hooks.h"
 #include "platform/linux_process.h"
+#include "supervisor/call_table.h"
 #include "supervisor/process_state.h"
 #include "supervisor/slurm.h"
 
@@ -21,6 +23,7 @@ namespace {
 
 /// The descriptor of the pipe for report_to_watchdog.
 constexpr const char* kWatchdogPipeVariable = "NUDGE_WATCHDOG_PIPE";
+constexpr const char* kCallTableVariable = "NUDGE_WATCHDOG_CALL_TABLE";
 constexpr const char* kRestartMarkVariable = "NUDGE_WATCHDOG_RESTART";
 /// campaign.sbatch tells the watchdog from its node by this name.
 constexpr const char* kWatchdogProcessName = "nudge-watchdog";
@@ -44,6 +47,7 @@ class Watchdog {
   /// Returns the wait status of the last child.
   int run_children() {
     const std::string pipe_number = std::to_string(pipe_[1]);
+    setenv(kCallTableVariable, std::to_string(call_table_.get_descriptor()).c_str(), 1);
     int status = watch_child(Reexecution(fmt::format("{}={}", kWatchdogPipeVariable, pipe_number)));
     setenv(kWatchdogPipeVariable, pipe_number.c_str(), 1);
     setenv(kRestartMarkVariable, "1", 1);
@@ -72,6 +76,7 @@ class Watchdog {
     for (bool is_suspended = false;;) {
       int status = 0;
       if (waitpid(pid, &status, WNOHANG | WUNTRACED | WCONTINUED) == pid) {
+        if (WIFSIGNALED(status)) print_last_calls(pid);
         if (WIFEXITED(status) || WIFSIGNALED(status)) return status;
         is_suspended = WIFSTOPPED(status);
       }
@@ -84,6 +89,11 @@ class Watchdog {
       silent_time_.reset();
       kill(pid, SIGKILL);
     }
+  }
+
+  void print_last_calls(pid_t pid) const {
+    if (const std::vector<std::string> calls = call_table_.list_calls(pid); !calls.empty())
+      print_to_stderr("{}the node was killed during {}\n", kWarningPrefix, fmt::join(calls, ", "));
   }
 
   /// Returns false after kWatchdogPollInterval without a signal or a report. `child` is zero if there is none.
@@ -102,6 +112,7 @@ class Watchdog {
 
   WatchdogTimeouts timeouts_;
   ImageState first_image_;  ///< Passes the start of the wall time on.
+  CallTable call_table_;
   sigset_t former_signals_{};
   int signal_descriptor_ = -1;
   std::array<int, 2> pipe_{};
@@ -113,7 +124,10 @@ class Watchdog {
 }  // namespace
 
 void run_under_watchdog(const WatchdogTimeouts& timeouts) {
-  if (std::getenv(kWatchdogPipeVariable) != nullptr) return report_to_watchdog(false);
+  if (std::getenv(kWatchdogPipeVariable) != nullptr) {
+    if (const char* descriptor = std::getenv(kCallTableVariable)) CallTable::record_calls_in(std::stoi(descriptor));
+    return report_to_watchdog(false);
+  }
   const int status = Watchdog(timeouts).run_children();
   // As a shell reports it.
   exit_immediately(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));

@@ -12,7 +12,7 @@
 #include "supervisor/restart_policy.h"
 #include "supervisor/stop_heartbeat.h"
 #include "supervisor/stop_signal.h"
-#include "telemetry/run_totals.h"
+#include "telemetry/telemetry.h"
 
 namespace nudge {
 
@@ -41,6 +41,8 @@ struct ProcessState : ImageState {
   /// The end of the run as an incarnation has seen it, and that incarnation's measurements.
   std::optional<RunStatus> end_status;
   RunTotals end_totals;
+  std::optional<TelemetryHandover> telemetry_handover;
+  std::optional<Duration> setup_time;  ///< From the start of the process to the first telemetry of this image.
   PauseMeter pause_meter;
   bool is_archive_settled = false;  ///< The cluster has completed the archive, or has given up.
 };

@@ -83,7 +83,7 @@ std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& 
     }
     if (poll.is_reachable) endpoint_file.finish_start();
     if (on_running && poll.status.state == RunState::kRunning) std::exchange(on_running, {})();
-    if (!poll.is_last) display_.show_status(poll.status);
+    if (!has_ended(poll.status.state) && !poll.is_last) display_.show_status(poll.status);
     if (poll.totals) display_.show_progress(next_step_ - 1, final_step_, *poll.totals);
     if (poll.is_last) return poll.status;
     has_formed_ |= poll.status.state == RunState::kRunning;

@@ -83,6 +83,26 @@ NodeTimeline Telemetry::get_timeline() const {
   return timeline;
 }
 
+std::optional<TelemetryHandover> Telemetry::create_handover() const {
+  if (has_run_ended_) return std::nullopt;
+  if (!view_) return handover_;
+  TelemetryHandover handover{earlier_totals_, view_, committed_step_, accounted_time_, members_time_};
+  handover.totals += epoch_totals_;
+  handover.totals.members = members_;
+  return handover;
+}
+
+ViewPointer Telemetry::adopt_handover(const View& view) {
+  std::optional<TelemetryHandover> handover = std::exchange(handover_, std::nullopt);
+  has_handed_over_totals_ = handover && handover->committed_step == view.get_base_step();
+  if (!has_handed_over_totals_) return nullptr;
+  earlier_totals_ = std::move(handover->totals);
+  accounted_time_ = handover->accounted_time;
+  members_ = earlier_totals_.members;
+  members_.add_time(members_time_ - handover->members_time, true);
+  return handover->view;
+}
+
 void Telemetry::advance_members() {
   const TimePoint now = sources_.platform.clock.get_time();
   if (view_ && !has_run_ended_) members_.add_time(now - members_time_, is_paused_);
@@ -93,7 +113,11 @@ void Telemetry::on_view(const ViewPointer& view) {
   if (has_run_ended_) return;
   const TimePoint now = sources_.platform.clock.get_time();
   advance_members();
-  const ViewPointer previous_view = std::exchange(view_, view);
+  const bool is_first_view = !view_;
+  if (is_first_view) accounted_time_ = sample_time_ = now;
+  const ViewPointer former_view = adopt_handover(*view);
+  const ViewPointer previous_view = is_first_view ? former_view : view_;
+  view_ = view;
   members_.add_view(previous_view.get(), *view, std::exchange(outage_time_, std::nullopt));
   earlier_totals_.members = members_;
   position_ = find_tree_position(*view, sources_.messenger.get_self());
@@ -105,15 +129,14 @@ void Telemetry::on_view(const ViewPointer& view) {
                    .worker_count = members_.worker_count};
 
   committed_step_ = view->get_base_step();
-  if (!previous_view) {
-    accounted_time_ = sample_time_ = now;
+  if (is_first_view) {
     timeline_->begin_incarnation();
     sampled_counters_ = sources_.get_counters();
     sampled_cpu_time_ = sources_.platform.process.get_cpu_time();
     record_reading();
     flush_timer_.start(kSampleInterval);
-    return;
   }
+  if (!previous_view) return;
   sources_.messenger.send_to_all(list_tree_neighbors(), EarlierTotals{earlier_totals_, now - accounted_time_});
 }
 
@@ -231,7 +254,9 @@ void Telemetry::receive_epoch_usage(const EpochUsage& message) {
 
 void Telemetry::receive_earlier_totals(NodeId source, EarlierTotals message) {
   const bool has_totals = earlier_totals_.first_epoch != Epoch{};
-  if (has_totals && earlier_totals_.first_epoch <= message.totals.first_epoch) return;
+  if (has_totals && earlier_totals_.first_epoch < message.totals.first_epoch) return;
+  const bool is_replaceable = std::exchange(has_handed_over_totals_, false);
+  if (earlier_totals_.first_epoch == message.totals.first_epoch && !is_replaceable) return;
   std::vector<NodeId> neighbors = list_tree_neighbors();
   std::erase(neighbors, source);
   sources_.messenger.send_to_all(neighbors, message);

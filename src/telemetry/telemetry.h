@@ -23,6 +23,15 @@ struct TelemetrySources {
   std::function<bool()> is_log_available = [] { return true; };
 };
 
+/// What one incarnation leaves to the next of its process, for the case that all nodes restart, as in a recomputation.
+struct TelemetryHandover {
+  RunTotals totals;
+  ViewPointer view;
+  Step committed_step;       ///< The last one in `totals`.
+  TimePoint accounted_time;  ///< Where totals.wall_time ends.
+  TimePoint members_time;    ///< Where totals.members ends.
+};
+
 /// Every node totals the commits itself. Every 1 to 3 s it sends its new resource use up the tree, and the root sends
 /// the sum down. A node that joins gets the earlier totals from its tree neighbors. So a failure, even of the root,
 /// loses only a few seconds of resource use, and no applied work.
@@ -39,6 +48,10 @@ class Telemetry final : public NodeObserver {
   [[nodiscard]] NodeTimeline get_timeline() const;
   /// Before the first view. Continues the timeline of this process's earlier incarnations.
   void set_timeline(std::shared_ptr<TimelineRecorder> timeline) { timeline_ = std::move(timeline); }
+  /// Before the first view. The totals continue those of `handover`, unless this node has missed a commit since.
+  void set_handover(std::optional<TelemetryHandover> handover) { handover_ = std::move(handover); }
+  /// Before the first view, returns the argument of set_handover. Nothing once the run has ended.
+  [[nodiscard]] std::optional<TelemetryHandover> create_handover() const;
   /// True once the run has ended, and all nodes have reported or the wait for them has timed out.
   [[nodiscard]] bool is_final() const { return is_final_; }
   /// `callback` runs once, when is_final becomes true.
@@ -53,6 +66,8 @@ class Telemetry final : public NodeObserver {
   struct EpochUsage;
   struct EarlierTotals;
 
+  /// Returns the last view of the former incarnation if its totals apply, or else null.
+  [[nodiscard]] ViewPointer adopt_handover(const View& view);
   void advance_members();
   void sample_and_flush_usage();
   void sample_usage();
@@ -71,6 +86,9 @@ class Telemetry final : public NodeObserver {
   TreePosition position_;
   RunTotals earlier_totals_;  ///< Of the epochs before this one.
   RunTotals epoch_totals_;
+  std::optional<TelemetryHandover> handover_;
+  /// earlier_totals_ are from handover_. A neighbor's that start in the same epoch may cover the time since then.
+  bool has_handed_over_totals_ = false;
 
   TimePoint accounted_time_;  ///< Where the totals' wall_time ends.
   Timer batch_timer_;         ///< Pending while commits belong to one acknowledgement.

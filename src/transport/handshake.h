@@ -12,7 +12,10 @@
 namespace nudge {
 
 inline constexpr std::uint64_t kWireMagic = 0x504354454744554eULL;  // "NUDGETCP"
-inline constexpr std::uint64_t kWireVersion = 8;
+inline constexpr std::uint64_t kWireVersion = 9;
+
+/// What a connector opens. A bulk link carries Lane::kBulk, and an urgent one the large messages of the other lanes.
+enum class DataLinkKind : std::uint8_t { kNone, kBulk, kUrgent };
 
 /// Each end sends this first. Its size and first two fields are the same in every wire version.
 struct Hello {
@@ -21,7 +24,7 @@ struct Hello {
   NodeId node_id;
   std::array<std::byte, 20> nonce{};
   TagAlgorithm tag_algorithm = TagAlgorithm::kGmac;  ///< The sender's preference.
-  std::uint8_t is_data_link = 0;                     ///< The connector opens a DataLink.
+  DataLinkKind data_link_kind = DataLinkKind::kNone;
   /// The connector expects no particular node, so whoever listens on the address may have forwarded the connection.
   std::uint8_t is_by_address = 0;
   std::uint8_t refuses_shared_memory = 0;

@@ -5,6 +5,8 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 
+#include "platform/process_tuning.h"
+
 namespace nudge {
 
 class LinkThread::Connection final : public TcpConnection {
@@ -60,7 +62,8 @@ class LinkThread::OutgoingLink final : public DataLink {
   ConnectionPointer connection_;
 };
 
-LinkThread::LinkThread(EventLoop& loop, const ConnectionContext& main_context, MessageHandler on_message)
+LinkThread::LinkThread(EventLoop& loop, const ConnectionContext& main_context, DataLinkKind kind, bool is_background,
+                       MessageHandler on_message)
     : loop_(loop),
       on_message_(std::move(on_message)),
       context_{.io_context = io_context_,
@@ -69,8 +72,8 @@ LinkThread::LinkThread(EventLoop& loop, const ConnectionContext& main_context, M
                .limits = main_context.limits,
                .uses_unix_sockets = main_context.uses_unix_sockets,
                .estimator = main_context.estimator,
-               .opens_data_links = true},
-      thread_(&LinkThread::run_events, this) {}
+               .data_link_kind = kind},
+      thread_(&LinkThread::run_events, this, is_background) {}
 
 LinkThread::~LinkThread() {
   io_context_.stop();
@@ -100,7 +103,8 @@ void LinkThread::wake() {
   asio::post(io_context_, [this] { send_queued_messages(); });
 }
 
-void LinkThread::run_events() {
+void LinkThread::run_events(bool is_background) {
+  if (is_background) make_background_thread();
   ::pthread_setname_np(::pthread_self(), "nudge-link");
   const auto work_guard = asio::make_work_guard(io_context_);
   while (!io_context_.stopped()) {

@@ -21,7 +21,9 @@ class LinkThread final : private Waker {
   using MessageHandler = std::function<void(NodeId source, WireMessage message)>;
 
   /// Copies the settings of `main_context`, and shares its estimator. Throws std::system_error.
-  LinkThread(EventLoop& loop, const ConnectionContext& main_context, MessageHandler on_message);
+  /// For `is_background`, see make_background_thread.
+  LinkThread(EventLoop& loop, const ConnectionContext& main_context, DataLinkKind kind, bool is_background,
+             MessageHandler on_message);
   LinkThread(const LinkThread&) = delete;
   LinkThread& operator=(const LinkThread&) = delete;
   /// After `loop` has stopped.
@@ -39,7 +41,7 @@ class LinkThread final : private Waker {
   using ConnectionPointer = std::shared_ptr<Connection>;
 
   void wake() override;
-  void run_events();
+  void run_events(bool is_background);
   void send_queued_messages();
   void add_connection(const ConnectionPointer& connection);
   void check_connections();

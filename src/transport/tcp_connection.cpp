@@ -148,7 +148,7 @@ void TcpConnection::send_hello() {
   is_private_ ? configure_unix_socket(socket_.native_handle()) : configure_tcp_socket(socket_.native_handle());
   own_hello_ = create_hello(context_.self);
   own_hello_.is_by_address = is_connector_ && expected_peer_ == NodeId{} ? 1 : 0;
-  own_hello_.is_data_link = context_.opens_data_links ? 1 : 0;
+  own_hello_.data_link_kind = context_.data_link_kind;
   own_hello_.refuses_shared_memory = context_.refuses_shared_memory ? 1 : 0;
   asio::async_write(socket_, asio::buffer(&own_hello_, sizeof(Hello)), continue_with(&TcpConnection::receive_hello));
 }
@@ -192,7 +192,9 @@ void TcpConnection::refuse_peer() {
   fail_link(LinkFailure::kRefused, "authentication failed: the peer has a different cluster secret");
 }
 
-void TcpConnection::finish_acceptance() { peer_hello_.is_data_link != 0 ? on_data_link() : open_session(); }
+void TcpConnection::finish_acceptance() {
+  get_data_link_kind() != DataLinkKind::kNone ? on_data_link() : open_session();
+}
 
 void TcpConnection::open_session() {
   const auto select_key = [this](bool is_of_connector) -> std::optional<SessionKey> {
@@ -233,7 +235,7 @@ void TcpConnection::receive_frames() {
     begin_close();
     finish_close_if_confirmed();
   }
-  if (peer_hello_.is_data_link != 0 && !is_private_) update_receive_threshold();
+  if (get_data_link_kind() != DataLinkKind::kNone && !is_private_) update_receive_threshold();
   wait_for_input();
 }
 

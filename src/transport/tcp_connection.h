@@ -28,7 +28,7 @@ struct ConnectionContext {
   LinkLimits limits;
   bool uses_unix_sockets = false;
   LinkEstimator& estimator;
-  bool opens_data_links = false;
+  DataLinkKind data_link_kind = DataLinkKind::kNone;  ///< Of the connections that this thread opens.
   bool refuses_shared_memory = false;  ///< After a failure to read a local link, as when its arena can't be mapped.
   std::vector<std::byte> read_buffer = std::vector<std::byte>(std::size_t{64} << 10U);
   HostResolver resolver{io_context};
@@ -47,6 +47,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   /// Instead of a start: takes the socket and the keys of `accepted`, inside its on_data_link. Then call open_session.
   void take_session(TcpConnection& accepted);
   void open_session();
+  /// What the peer has opened.
+  [[nodiscard]] DataLinkKind get_data_link_kind() const { return peer_hello_.data_link_kind; }
 
   /// Makes no system call. Not while closing.
   void enqueue_message(WireMessage message) { writer_.enqueue_message(std::move(message)); }

@@ -8,8 +8,7 @@
 #include <list>
 
 #include "base/check.h"
-#include "platform/directory.h"
-#include "transport/link_thread.h"
+#include "transport/link_thread_pool.h"
 #include "transport/listener.h"
 #include "transport/tcp_connection.h"
 
@@ -69,16 +68,17 @@ class LinkTable final : public TcpNetwork {
  public:
   LinkTable(EventLoop& loop, const TcpNetworkOptions& options)
       : loop_(loop),
-        link_thread_count_(options.link_thread_count),
-        estimator_(options.workers, link_thread_count_),
+        estimator_(options.workers, options.link_thread_count),
         context_{loop.get_io_context(),     options.self, options.secret, options.limits,
                  options.uses_unix_sockets, estimator_},
         check_timer_(loop.get_io_context()),
-        estimate_(context_.estimator.get_estimate()) {
+        estimate_(context_.estimator.get_estimate()),
+        link_threads_(loop, context_, options.link_thread_count, [this](NodeId source, WireMessage message) {
+          handler_->on_message(source, message.type, std::move(message.payload));
+        }) {
     if (!options.listen_address.empty()) start_listeners(options);
     loop.set_turn_handler([this] { serve_scheduled_links(); });
     start_check_timer();
-    if (link_thread_count_ > 0) start_link_threads();
   }
   ~LinkTable() override {
     for (const LinkPointer& link : links_) link->abort();
@@ -121,20 +121,10 @@ class LinkTable final : public TcpNetwork {
   }
 
   [[nodiscard]] std::vector<std::unique_ptr<DataLink>> open_data_links(NodeId peer, Lane lane) override {
-    std::vector<std::unique_ptr<DataLink>> links;
-    const std::optional<Address> address = link_thread_count_ > 0 ? handler_->find_address(peer) : std::nullopt;
-    if (!address) return links;
-    // Each local link has an arena of its own, and only one copy to make, so one is enough.
+    const std::optional<Address> address = link_threads_.can_open_links() ? handler_->find_address(peer) : std::nullopt;
+    if (!address) return {};
     const bool is_local = is_connected(peer) && links_by_peer_.at(peer).front()->is_private();
-    // For a local peer, the other lanes are not worth the memory of further arenas.
-    const std::size_t link_count = lane == Lane::kBulk ? (is_local ? 1 : link_threads_.size()) : (is_local ? 0 : 1);
-    // The first links are used most, so they are on other threads for the next peer.
-    opened_group_count_ += link_count > 0 ? 1 : 0;
-    for (std::size_t index = 0; index < link_count; ++index) {
-      LinkThread& thread = link_threads_[(opened_group_count_ + index) % link_threads_.size()];
-      links.push_back(thread.open_link(peer, *address, is_local));
-    }
-    return links;
+    return link_threads_.open_links(peer, *address, lane, is_local);
   }
 
   [[nodiscard]] bool is_connected(NodeId peer) const override {
@@ -199,8 +189,7 @@ class LinkTable final : public TcpNetwork {
     if (link.is_removed) return;
     remove_unauthenticated_link(link);
     remove_link(link);
-    start_link_threads();
-    if (!link_threads_.empty()) link_threads_[adopted_link_count_++ % link_threads_.size()].adopt_link(link);
+    link_threads_.adopt_link(link);
   }
 
   void handle_messages(Link& link, std::vector<WireMessage>& messages) {
@@ -247,18 +236,6 @@ class LinkTable final : public TcpNetwork {
 
  private:
   // These methods are called under the node lock.
-
-  /// Never on a worker, whose core and low priority the threads would inherit.
-  void start_link_threads() {
-    const auto deliver_message = [this](NodeId source, WireMessage message) {
-      handler_->on_message(source, message.type, std::move(message.payload));
-    };
-    // At a limit of threads or descriptors, the main links carry the messages.
-    capture_error([&] {
-      while (link_threads_.size() < std::max<std::size_t>(link_thread_count_, 1))
-        link_threads_.emplace_back(loop_, context_, deliver_message);
-    });
-  }
 
   Link& add_link() {
     const auto position = links_.insert(links_.end(), std::make_shared<Link>(*this, context_));
@@ -477,7 +454,6 @@ class LinkTable final : public TcpNetwork {
   }
 
   EventLoop& loop_;
-  std::size_t link_thread_count_;
   LinkEstimator estimator_;
   ConnectionContext context_;
   std::list<Listener> listeners_;
@@ -496,9 +472,7 @@ class LinkTable final : public TcpNetwork {
   std::vector<LinkPointer> scheduled_links_;
   std::vector<NodeId> persistent_peers_;
   LinkEstimate estimate_;
-  std::deque<LinkThread> link_threads_;
-  std::size_t opened_group_count_ = 0;
-  std::size_t adopted_link_count_ = 0;
+  LinkThreadPool link_threads_;
 };
 
 void Link::on_open(NodeId peer_id) { table_.handle_open(*this, peer_id); }

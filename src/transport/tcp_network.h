@@ -20,7 +20,7 @@ struct TcpNetworkOptions {
   bool uses_unix_sockets = false;
   const WorkerMonitor* workers = nullptr;  ///< For the LinkEstimate.
   Address advertised_address;              ///< Names the Unix socket. By default the bound address.
-  std::size_t link_thread_count = 0;       ///< For open_data_links. At least one thread serves those that peers open.
+  std::size_t link_thread_count = 0;       ///< For bulk links. See LinkThreadPool.
 };
 
 /// send() only queues. The loop writes each link's messages at the end of its turn, outside the node lock.

@@ -7,6 +7,7 @@ if(NUDGE_GIT_URL)
   FetchContent_Declare(nudge GIT_REPOSITORY ${NUDGE_GIT_URL} GIT_TAG main)
   FetchContent_MakeAvailable(nudge)
 else()
+  # Later releases must satisfy the request of a project that was written for the first one.
   find_package(nudge 0.1 REQUIRED)
 endif()
 
