@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -73,9 +74,9 @@ def list_worker_counts(options: argparse.Namespace) -> list[int]:
     return [options.workers] + [options.other_workers or options.workers] * (options.nodes - 1)
 
 
-def run_cluster(options: argparse.Namespace, program: Path, problem: list[object],
-                directory: Path) -> tuple[Report, str]:
-    """Returns the report and the digests. `directory` holds the inputs."""
+def run_cluster(options: argparse.Namespace, program: Path, problem: list[object], directory: Path,
+                observe_run: Callable[[int], None] | None = None) -> tuple[Report, str]:
+    """Returns the report and the digests. `directory` holds the inputs. `observe_run` gets the first node's port."""
     ports = allocate_ports(options.nodes)
     worker_counts = list_worker_counts(options)
     with tempfile.TemporaryDirectory(dir=directory) as run_directory, contextlib.ExitStack() as stack:
@@ -94,6 +95,8 @@ def run_cluster(options: argparse.Namespace, program: Path, problem: list[object
             node = subprocess.Popen(list(map(str, command)), cwd=directory, stdout=subprocess.DEVNULL, stderr=log)
             nodes.append(stack.enter_context(node))
             stack.callback(node.kill)
+        if observe_run:
+            observe_run(ports[0])
         exit_codes = [node.wait(options.timeout) for node in nodes]
         if any(exit_codes):
             log.seek(0)
@@ -103,16 +106,24 @@ def run_cluster(options: argparse.Namespace, program: Path, problem: list[object
     return report, digests
 
 
+def list_problem_arguments(options: argparse.Namespace, case: Case) -> list[object]:
+    return ["input.toml", "--scale", sum(list_worker_counts(options)), "--steps", options.steps or case.step_count,
+            "--commit-interval", options.commit_interval]
+
+
+def compute_reference_digests(program: Path, problem: list[object], directory: str) -> str:
+    return run_command([program, "reference", *problem, "--cost-scale", 0, "--threads", len(os.sched_getaffinity(0))],
+                       directory)
+
+
 def measure_case(options: argparse.Namespace, case: Case) -> list[list[Report]]:
     """Returns the reports of each of `options.bin_dir`. The first build computes the reference."""
-    problem: list[object] = ["input.toml", "--scale", sum(list_worker_counts(options)), "--steps",
-                             options.steps or case.step_count, "--commit-interval", options.commit_interval]
+    problem = list_problem_arguments(options, case)
     programs = [bin_directory.resolve() / case.program for bin_directory in options.bin_dir]
     reports: list[list[Report]] = [[] for _ in programs]
     with tempfile.TemporaryDirectory(dir=options.data_root) as directory:
         create_inputs(case, Path(directory))
-        expected_digests = run_command([programs[0], "reference", *problem, "--cost-scale", 0, "--threads",
-                                        len(os.sched_getaffinity(0))], directory)
+        expected_digests = compute_reference_digests(programs[0], problem, directory)
         for _ in range(options.repeats):
             for program, program_reports in zip(programs, reports):
                 report, digests = run_cluster(options, program, [*problem, "--cost-scale", options.cost_scale],
@@ -125,8 +136,8 @@ def measure_case(options: argparse.Namespace, case: Case) -> list[list[Report]]:
     return reports
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("cases", nargs="*", default=list(SUITE), metavar="CASE",
                         help=f"one of {', '.join(CASES)}, or WORKLOAD_FILE:STEPS; by default all but heat32")
     parser.add_argument("--bin-dir", type=Path, nargs="+", default=[REPOSITORY / "build/bin"])
@@ -141,7 +152,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--timeout", type=float, default=600, help="for each run, in seconds")
     parser.add_argument("--data-root", default="/dev/shm", help="where the data directories are created")
-    return parser.parse_args()
+    return parser
 
 
 def find_case(name: str) -> Case:
@@ -154,7 +165,7 @@ def find_case(name: str) -> Case:
 
 
 def main() -> None:
-    options = parse_options()
+    options = create_parser(__doc__).parse_args()
     cases = {name: find_case(name) for name in options.cases}
     median_times_ms: list[list[float]] = [[] for _ in options.bin_dir]
     print_header(["case", "build", "ms per step", "in tasks", "idle", "peak MiB"])

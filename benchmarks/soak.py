@@ -9,6 +9,7 @@ import argparse
 import json
 import os
 import random
+import resource
 import select
 import shutil
 import signal
@@ -16,7 +17,7 @@ import subprocess
 import tempfile
 import time
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,9 @@ EXIT_RESUMABLE = 75
 POLL_INTERVAL_S = 0.01
 PROGRESS_TIMEOUT_S = 180
 MEBIBYTE = 1 << 20
+# Nodes use only TCP under any limit of the address space. This one is never reached.
+ADDRESS_SPACE_LIMIT_BYTES = 1 << 46
+OTHER_FILE_PATTERNS = ["*.json", "node*.log", "std*.log", "control*", "timeline"]
 COLUMNS = ["steps", "nodes", "after", "restart, s", "reprint, s", "stop, s", "steps/s", "longest gap, s",
            "RSS early, MiB", "RSS late, MiB", "descriptors", "threads", "segments, MiB", "history, MiB",
            "other files, MiB"]
@@ -35,9 +39,10 @@ COLUMNS = ["steps", "nodes", "after", "restart, s", "reprint, s", "stop, s", "st
 
 @dataclass
 class Sample:
-    """The resources of the first node, whose process lives as long as the job."""
+    """The resources of one node. The table shows the first node, whose process lives as long as the job."""
 
     rss_bytes: int
+    private_bytes: int  # The part of rss_bytes that is neither shared with other nodes nor mapped from a file.
     descriptor_count: int
     thread_count: int
     segment_bytes: int
@@ -56,10 +61,18 @@ def sum_file_sizes(directory: Path, pattern: str) -> int:
 def sample_node(node: dict[str, Any]) -> Sample:
     process, directory = Path(f"/proc/{node['pid']}"), Path(node["data_dir"])
     segment_bytes, history_bytes = sum_file_sizes(directory, "*.segment"), sum_file_sizes(directory, "commits-*")
-    other_bytes = sum(sum_file_sizes(directory, pattern) for pattern in ("*.json", "node*.log", "std*.log", "control*"))
-    return Sample(int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE"),
-                  len(os.listdir(process / "fd")), len(os.listdir(process / "task")), segment_bytes, history_bytes,
-                  other_bytes)
+    other_bytes = sum(sum_file_sizes(directory, pattern) for pattern in OTHER_FILE_PATTERNS)
+    rss_bytes, shared_bytes = (int(page_count) * os.sysconf("SC_PAGE_SIZE")
+                               for page_count in (process / "statm").read_text().split()[1:3])
+    return Sample(rss_bytes, rss_bytes - shared_bytes, len(os.listdir(process / "fd")),
+                  len(os.listdir(process / "task")), segment_bytes, history_bytes, other_bytes)
+
+
+def append_samples(path: Path, step: int, nodes: list[dict[str, Any]]) -> None:
+    with path.open("a") as output:
+        for node in nodes:
+            print(json.dumps({"step": step, "name": node["name"], "pid": node["pid"]} | asdict(sample_node(node))),
+                  file=output)
 
 
 def read_last_step(path: Path) -> int:
@@ -79,9 +92,10 @@ class Job:
         self.restarted_nodes: list[subprocess.Popen[bytes]] = []
         with self.output_path.open("w") as stdout, (directory / "run.err").open("w") as stderr:
             self.run = self.start_process(
-                [options.program, "run", *format_workload_arguments(options), "--nodes", node_count, "--data-dir",
-                 directory / "cluster", "--keep-last", 2, "--keep-every", options.keep_every, "--archive",
-                 directory / "archive"], stdout, stderr)
+                [options.program, "run", *format_workload_arguments(options), "--cost-scale", options.cost_scale,
+                 "--nodes", node_count, "--workers", options.workers, "--data-dir", directory / "cluster",
+                 "--keep-last", 2, "--keep-every", options.keep_every, "--archive", directory / "archive"],
+                stdout, stderr)
 
     def start_process(self, argv: list[object], stdout: Any = subprocess.DEVNULL,
                       stderr: Any = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
@@ -90,12 +104,16 @@ class Job:
         return process
 
     def wait_for_commit(self, step: int) -> None:
-        """Asks the nodes, because `run` first prints all earlier steps again."""
-        argv = [self.options.program, "status", "--json", "--data-dir", self.directory / "cluster"]
+        """Uses `watch`: `run` first prints all earlier steps again, and `status` waits for the count of copies."""
+        argv = [self.options.program, "watch", "--from", step, "--data-dir", self.directory / "cluster"]
         deadline = time.monotonic() + PROGRESS_TIMEOUT_S
         while self.run.poll() is None and time.monotonic() < deadline:
-            status = json.loads(subprocess.run(argv, capture_output=True).stdout or "{}")
-            if status.get("state") == "running" and status["committed_step"] >= step:
+            # It exits without output until the nodes have started.
+            with subprocess.Popen(list(map(str, argv)), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as client:
+                assert client.stdout
+                has_step = select.select([client.stdout], [], [], PROGRESS_TIMEOUT_S)[0] and client.stdout.readline()
+                client.kill()
+            if has_step:
                 return
             time.sleep(POLL_INTERVAL_S)
         raise SystemExit(f"step {step} was not committed, exit code {self.run.poll()}; see {self.directory}")
@@ -138,7 +156,7 @@ def wait_for_exit(pid_descriptor: int) -> None:
 
 
 def format_workload_arguments(options: argparse.Namespace) -> list[object]:
-    return [options.workload, "--scale", options.scale, "--steps", options.steps, "--cost-scale", 0]
+    return [options.workload, "--scale", options.scale, "--steps", options.steps]
 
 
 def check_output(source: str, output: bytes, reference_path: Path) -> None:
@@ -147,15 +165,24 @@ def check_output(source: str, output: bytes, reference_path: Path) -> None:
             raise SystemExit(f"the output of {source} differs from {reference_path}")
 
 
+def read_stored_step(options: argparse.Namespace, directory: Path) -> int:
+    """Returns the step from which the next job resumes. After SIGKILL, it may exceed the last one printed."""
+    for path in (directory / "cluster", directory / "archive"):
+        if path.exists():
+            return int(json.loads(run_nudge(options, "status", "--json", "--data-dir", path))["committed_step"])
+    return 0
+
+
 def run_job(options: argparse.Namespace, directory: Path, index: int, first_step: int) -> tuple[int, bytes]:
     """Prints a row of the table. Returns the last step printed, and the output of the stalled client."""
     node_count = NODE_COUNTS[index % len(NODE_COUNTS)]
     ending = "finish" if index == options.jobs - 1 else ENDINGS[index % len(ENDINGS)]
     end_step = max(options.steps * (index + 1) // options.jobs, first_step)
+    stored_step = read_stored_step(options, directory)
     with ExitStack() as processes:
         start_time = time.monotonic()
         job = Job(options, directory, node_count, processes)
-        job.wait_for_commit(first_step)
+        job.wait_for_commit(max(first_step, stored_step + 1))
         resume_time = time.monotonic()
         job.wait_for_step(first_step)
         reprint_time, job.longest_gap_s = time.monotonic(), 0
@@ -165,6 +192,8 @@ def run_job(options: argparse.Namespace, directory: Path, index: int, first_step
         for kill_index in range(options.kills):
             job.wait_for_step(first_step + (end_step - first_step) * (kill_index + 1) // (options.kills + 1))
             samples.append(sample_node(nodes[0]))
+            if options.samples:
+                append_samples(options.samples, read_last_step(job.output_path), nodes)
             job.restart_node(random.choice(nodes[1:]))
         job.wait_for_step(end_step)
         client.kill()
@@ -192,7 +221,7 @@ def check_archive(options: argparse.Namespace, directory: Path, reference_path: 
 
 def run_campaign(options: argparse.Namespace, directory: Path) -> None:
     reference_path = directory / "reference.out"
-    reference_path.write_text(run_nudge(options, "reference", *format_workload_arguments(options)))
+    reference_path.write_text(run_nudge(options, "reference", *format_workload_arguments(options), "--cost-scale", 0))
     print_header(COLUMNS)
     last_step = 0
     for index in range(options.jobs):
@@ -211,12 +240,18 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=10)
     parser.add_argument("--kills", type=int, default=5, help="per job, at least 1")
     parser.add_argument("--keep-every", type=int, default=1000)
+    parser.add_argument("--workers", type=int, default=1, help="per node")
+    parser.add_argument("--cost-scale", type=float, default=0, help="above 0, uneven tasks cause loans and moves")
+    parser.add_argument("--tcp", action="store_true", help="link the nodes by TCP instead of shared memory")
+    parser.add_argument("--samples", type=Path, help="append every node's resources before each kill, as JSON lines")
     add_program_options(parser)
     return parser.parse_args()
 
 
 def main() -> None:
     options = parse_options()
+    if options.tcp:
+        resource.setrlimit(resource.RLIMIT_AS, (ADDRESS_SPACE_LIMIT_BYTES, ADDRESS_SPACE_LIMIT_BYTES))
     directory = Path(tempfile.mkdtemp(prefix="soak-", dir=options.scratch_dir))
     run_campaign(options, directory)
     shutil.rmtree(directory)  # It is kept after a failure.

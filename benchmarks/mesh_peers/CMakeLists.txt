@@ -26,5 +26,7 @@ if(AMReX_FOUND)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     # With g++ 12 at -O3 and AVX-512, AMReX's Redistribute loses particles.
     target_compile_options(amrex_neutrals PRIVATE -mno-avx512f)
+    # MLMG's smoother is a template that this program instantiates, and is much slower with AVX-512.
+    target_compile_options(amrex_poisson PRIVATE -march=x86-64-v3)
   endif()
 endif()

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs one of the simulated experiments of docs/reference/performance.md, and prints a Markdown table.
+"""Runs a simulated experiment on load balancing at scale, and prints a Markdown table.
 
 Unknown options are passed to `nudge simulate`.
 A case of 2,000 nodes takes up to 30 GB, and one of 10,000 nodes 125 GB.
