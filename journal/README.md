@@ -144,6 +144,10 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 
 - [baseline](baseline.md): the first working version against release 0.1.
 - [release-0.1-figures](release-0.1-figures.md): all figures of that release.
+- [figures-before-0.2](figures-before-0.2.md): the figures that release 0.2 replaced.
+- [where-the-time-goes](where-the-time-goes.md): the main job on 499 machines beside its limit, by phase and by cause.
+- [many-core-time](many-core-time.md): the same for the light cases on many-core nodes.
+- [separate-machines](separate-machines.md): release 0.2 on separate machines, with failures and hard cases.
 - [stencil-application](stencil-application.md): a synthetic application that exposes errors.
 - [mpi-peers](mpi-peers.md): a fair MPI code to compare with.
 - [simulator-calibration](simulator-calibration.md): fitting the simulator to real machines.
@@ -154,6 +158,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 
 ## Testing and reviews
 
+- [compatibility](compatibility.md): the data and programs of earlier builds under release 0.2.
 - [ci-time](ci-time.md): concurrent CI stages and caches.
 - [fault-campaign](fault-campaign.md): random faults in the simulator.
 - [random-feature-tests](random-feature-tests.md): random combinations of mesh features and solvers.

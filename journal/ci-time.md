@@ -80,7 +80,7 @@ priority of the builds and the process per seed. An earlier run of the end-to-en
 | 385 of 713, and part of the objects | little | 779 s, with [one failed test](bugs/archive/stop-before-the-first-commit.md) |
 
 The linters ended last in both. A run on a fresh machine took 1,135 s, the installation of packages included, so the goal of 15 minutes is missed with empty caches.
-`make check` has not been timed.
+`make check` took 150 s with everything built and no file to lint.
 
 ## Not done
 

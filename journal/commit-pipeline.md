@@ -264,15 +264,22 @@ for incompressible fields, and `--workers 1`. Compare the peak memory too. Steps
 
 ## Targets
 
-An idle machine with 32 cores, median (range) of 3 runs in ms per step. The column of d32fc89 is from other runs. These figures have the cheaper tags and differences of [commit-costs.md](commit-costs.md), and a fixed price of 3 ns per byte.
-They lack its larger window, which was timed only on a loaded machine, in the last column (before and after, with that hour's changes to the engine and the mesh).
+The suite at release 0.2, on an idle machine with 32 cores: median (range) of 3 alternating runs in ms per step. The host disturbed the first run of d32fc89. [many-core-time.md](many-core-time.md) counts the limits.
+
+| case | d32fc89 | measured | ratio | goal | limit; with 30 cores copying | cause of the gap | designs tried |
+|---|---|---|---|---|---|---|---|
+| `heat` | 108 (91 to 122) | 26.3 (24.8 to 26.6) | **4.1** | 2.8 | 6.5; 11 | Met. | Window, rounds, threads, group size, held bytes, priorities |
+| `euler` | 176 (175 to 200) | 93 (88 to 101) | 1.9 | 2.6, or 68 ms | 41; 54 | It takes 65 ms without commits, 28% of it idle. Sending, writing, the codec and the hashes take 32% of the cores. | Tags, codec and its choice, `splice`, earlier reuse of files, urgent threads, priorities, slices, no balancing |
+| `light_kernel` | 264 (251 to 319) | 182 (182 to 185) | 1.45 | 1.6, or 165 ms | 140; 167 | It takes 148 ms without commits, and its data does not compress. The goal is at the limit of a machine whose cores all copy. | Tags, `splice`, no codec, urgent threads, priorities |
+| `strong_scaled` | 69.8 (68.9 to 82.4) | 39.0 (38.9 to 39.3) | 1.8 | 2.0, or 35 ms | 29; 32 | 10% idle, from the imbalance between the nodes, and 9% in link and disk threads. | Early records, unbound workers, urgent threads, priorities |
+| `blob` | 200 (195 to 224) | 35.1 (34.3 to 38.5) | **5.7** | 3.5 | 12; 16 | Met. | See [solver-speed.md](solver-speed.md). |
+| `edge` | 231 (230 to 255) | 108 (101 to 109) | 2.1 | 2.4, or 96 ms | 43; 49 | It took 96 ms without commits. 20% is idle, and halo copies and bookkeeping take 20%. | The same entry; urgent threads, priorities |
+| geometric mean | | | **2.5** | 2.4 | | 2.39 against the best run of d32fc89 in each case. | |
+
+The other targets were measured before the larger window and the urgent threads:
 
 | target | d32fc89 | goal | measured | loaded machine | cause of the gap | designs tried |
 |---|---|---|---|---|---|---|
-| `heat` | 78 | 28 | 34.0 (33.7 to 35.4) | 66, 55 to 39, 40 | The window, which has grown since. 630 ms of CPU time on 30 cores need 21 ms, and the start 2 more. | Window, rounds, threads, group size, held bytes, priorities |
-| `euler` | 177 | 68 | 112 (104 to 113) | 196 to 169 | It takes 67 ms without commits, and 34% of that is idle. Commits add 1,100 ms of CPU time, or 37 ms on 30 cores; 394 are in the kernel. | Tags, codec and its choice, `splice`, earlier reuse of files |
-| `light_kernel` | 273 | 171 | 191 (185 to 191) | 294 to 258 | It takes 144 ms without commits. Their 1,260 ms of CPU time are 42 ms on 30 cores, 25 of them in the kernel's copies of incompressible data. | The same, and no codec |
-| `strong_scaled` | 77 | 38 | 41 (the engine's runs) | | Imbalance between the nodes; the link and disk threads take 6% of the workers' time. | |
 | Euler on 28 workers, beside two nodes of 2 | 100 | 50 | 64 (60 to 64) | 90 over 100 steps | Workers idle for 42%, nearly none of it for storage. The 2 cores of each small node also receive and write 55 MB of copies a step, which by the costs per byte takes over a third of their time. That this delays their halos is inferred, not profiled. | Link threads, disk queues, packing |
 | state that such a node commits over TCP (`heat`, 32^3) | 0.75 GB/s | 3 GB/s | **3.2 GB/s** (3.1 to 3.5), with its 7/8 of 134 MB | | Met for data that compresses to a third. Not measured for incompressible data. | |
 | a disk as the limit | | 90% of `dd` | **135%**, in [one run](disk-queues.md#what-each-change-gains) | | | |

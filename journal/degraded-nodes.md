@@ -66,7 +66,7 @@ On 27 healthy one-core virtual machines, seven workloads had two suspect rounds 
 
 The first design excluded a healthy node in 6 of 27 runs on 200 machines. It never excluded a node with 20 times slower tasks, which held 12 machines
 at 68% of the rate without it. Its samples travelled only with stored steps. So links are now timed on every message, samples leave once a
-second, probes produce ordinary samples, and audits compare processors. [performance.md](../docs/reference/performance.md#degraded-nodes) has the results.
+second, probes produce ordinary samples, and audits compare processors. [Another entry](figures-before-0.2.md#degraded-nodes) has the results.
 
 ### False exclusions
 

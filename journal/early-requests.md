@@ -58,7 +58,7 @@ the last node had lent all its tasks. With the slowdown capped at the median, a 
 
 ## What is still missed
 
-[Performance](../docs/reference/performance.md#one-machine) has the figures.
+[Another entry](figures-before-0.2.md#one-machine) has the figures.
 
 - **One machine.** Idle time is 1 to 2 points, and the rest is overhead with a flat profile. With a single commit in the run, `drift` lost 6.5% instead of 11.4,
   and `uniform` 8.1% instead of 14 to 17; compression of these chaotic fields took about 1.5 points of that at the time. So storage alone costs about the

@@ -61,7 +61,7 @@ since planes along x and lines along y couple all patches anyway.
 
 **What made the default lose after that.** With equal patches it can gain only the barrier's wait, and the differences between machines.
 Healthy nodes were excluded as slow (1,220 against 650 ms), and one unforeseen regrid made it change to a lattice (752 against 593; 575 with the change
-disabled). Both are fixed, and [it now wins](../docs/reference/performance.md#separate-machines). It still makes 2,100 moves in 60 steps where `barrier`
+disabled). Both are fixed, and [it now wins](figures-before-0.2.md#separate-machines). It still makes 2,100 moves in 60 steps where `barrier`
 makes 700, and answers the first regrid two steps late.
 
 In a trace of the unrefined case, the first stage took 130 ms and the others 35 each. The previous step's copies travel then. That cause is not confirmed:

@@ -49,4 +49,4 @@ Two other goals were missed, and [scale-limits](scale-limits.md) continues with 
 `blob` with 4 unrefined patches of 16 x 16 cells per node and tasks of 100 us takes 91 ms a step on 64 nodes, 62 on 256 and 77 on 2,000, over its first 3 steps. That includes
 the day's changes to the solvers, and the iteration counts differ with the mesh. The former build was not run on these inputs, and `edge` was not measured.
 
-`tests/test_cluster_growth.py` compares the busiest node of 520 and 2,080 simulated nodes.
+`tests/test_cluster_growth.py` compares the busiest node of 529 and 2,116 simulated nodes. [Its first form](bugs/simulator/growth-test-compared-unlike-runs.md) passed by accident.

@@ -10,8 +10,7 @@
 
 **A changed file.** A patch that is initialized again after a failure must see the same data, but the run identity cannot depend on a file that may be deleted. So
 `Application::check_initial_data` returns a fingerprint only while the file is needed. The founder logs it, and each node compares it in every epoch that starts before the
-last setup step. Hashing the whole file would make every node read all of it. The fingerprint has the headers of a plotfile, with the extremes of each box, or 16 samples of
-another file. Within a process, each read also compares the modification time. A change that keeps all samples, made between two processes' first reads, is not noticed.
+last setup step. Within a process, each read also compares the modification time. The first fingerprint had only samples, and [missed differences](bugs/mesh/import-fingerprint.md).
 
 **Cells beyond the boxes** repeat the coarse value. The library's prolongation needs the neighbors' ghost cells, which setup steps do not exchange, and limiting each component
 alone could leave an inadmissible state.

@@ -25,7 +25,7 @@ Nanoseconds of core time per cell and step, on 16 cores of an idle machine with 
 The first four rows are the mesh library's, and are 1.2 to 1.3x the prototype. The guess that the gap lay there was wrong: half of a run is
 the other three. They are halos between processes, which are also retained and spilled; waits; first page faults; and the last commit, which
 nothing overlaps. The changes to the [engine](visits.md) and to the first layout came after this table.
-The [later comparison](../docs/reference/performance.md#real-kernels) supports that reading, since 4 nodes of 4 workers are 1.2 to 1.5x as fast as 16 nodes. But it shows
+The [later comparison](figures-before-0.2.md#real-kernels) supports that reading, since 4 nodes of 4 workers are 1.2 to 1.5x as fast as 16 nodes. But it shows
 no gain on 16 nodes, where the ratios to AMReX are 8 to 19% below those of commit 74d1593. The two commits were not timed alternately, and the cause is unknown.
 
 ## Adopted

@@ -65,7 +65,7 @@ multigrid would remove that limit.
 
 ## Speed
 
-[performance.md](../docs/reference/performance.md#elliptic-solves) has the times. Earlier comparisons flattered this solver: conda-forge's OpenMP build of MLMG takes
+[Another entry](figures-before-0.2.md#elliptic-solves) has the times. Earlier comparisons flattered this solver: conda-forge's OpenMP build of MLMG takes
 twice as long as an MPI build at 1024^2, and an MPI build with `-march=native` 2.7 times, because g++ 12 compiles its smoother to masked gathers.
 
 At 1024^2 with patches of 256^2, tasks took 15 of 55 ms on 16 nodes. Single runs or pairs, in ms per solve:

@@ -80,3 +80,36 @@ They had none. Each new one states what the following code relies on, and costs 
 out because an application can break them, and must then get a named error instead of an abort: that a node claims an
 activation only once (two patches may spawn one id), and that all nodes agree on a patch's home (`get_initial_patch_id` may be
 nondeterministic). None of the assertions fired in 3,300 seeds of the simulated fault campaign.
+
+## After the rewrite of the engine, storage and recovery
+
+The table had not been run in full since that rewrite. Of its 53 faults, 52 were detected. The replacement of
+`steal_requests_flood_one_node` no longer compiled, which `make test` cannot notice, because it compares only the text. With the
+replacement corrected, it is detected too.
+
+[Two faults about scale](scale-limits.md#planted-faults) had passed their tests. Each is now planted in two forms:
+
+| fault | why it passed | the test now |
+|---|---|---|
+| Partial results survive a change of members, or are not reported again. | Not established. No test drove the `Reducer` alone. | A member contributes and is lost. Its heir contributes again before the last member does. The stale report then spoils the sum of tokens, so the fault causes a hang and no wrong sum. |
+| One node checks all ids. | The earlier fault changed only the recipient of forwarded ids, and its workload forwards none. | The cluster sends the same bytes for 1 and for 1,000 spawns per node. |
+| Forwarded ids go to the root. | `FindsSpawnWithIdOfContinuingPatch` passed too, probably because both occurrences are forwarded and so meet at the root. | The id's owner spawns one of the two. |
+
+Only one entry was in `src/recovery`, and none concerned recomputation or compression. So 15 more faults were chosen, mostly from the comparisons of hashes
+and epochs, before their tests were read. One scratch build held them behind an environment variable. **Eight were detected, six were missed,** and one has no result.
+The six passed the tests of their components, 100 seeds of `fault_campaign --lost-records`, `test_run_key.py` and `test_damaged_storage.py`. The whole suite was not run for any.
+
+| missed fault | the test now |
+|---|---|
+| A commit follows a rewind in its epoch. | Applies these two entries to the state. |
+| A checkpoint releases the recomputed records of later steps. | The results differ from step 4 on, and a sync takes 100 ms. With fast syncs the test still passed with the fault. |
+| The offline reader accepts a record with another hash. | The right copy is corrupt, and the other two disks have the segments of another run. |
+| The cluster reader does the same. | The same test. |
+| The search for a recomputation's source ignores the digest. | **None.** By the source, recovery then refuses those records, so the run would fail instead of going back further. |
+| `StepCatalog` does not check a record's hash. | **None.** `has_valid_record_hashes` checks the same when the metadata is read. |
+
+The fault without a result lets `--from` name a source with another digest than the stored origin. The scratch build lacked a program of its tests, so they
+failed for that reason. Such a failure looks like a detection, which is why the script first runs each test without its fault.
+
+The table now has 70 faults, and one run detected all of them. That run and the first used a compiler launcher that replaced `-O1` by `-O2`, to share a compiler
+cache.

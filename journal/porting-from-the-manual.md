@@ -83,3 +83,40 @@ The two complete programs of its manual and its four examples compiled unchanged
 under `run` on 4 nodes (the blob for 25 steps), and for 6 to 12 steps under `reference --check` and `simulate --faults`. The Python
 example ran, and the client fragment was only compiled. Against the 0.1 binaries, the final meshes were equal, and fields differed by
 at most 1.3e-4 in `heat` and `shock_tube`, and by 8e-15 in `blob`.
+
+## A fourth port: implicit steps, particles, import and simulated time
+
+A grass fire in 2D: temperature and fuel burn in an implicit step, wind advects the heat explicitly with a tabulated slope, and
+embers fly as particles and deposit heat. The fuel map comes from a NetCDF file, and a `TimeSchedule` keeps a step every 0.5 time
+units. Its author, a model, wrote it from the README and the manual without its internals, before reading any header, example or source. It has
+about 125 lines, and was built against the installed package of 3b5c6a5b. Only the preconditioner was added after the source had been opened.
+
+| what got in the way | fix |
+|---|---|
+| **The time ran twice as fast, with no error.** `add_implicit_step` advances its scalar `time`, and so does `TimeSchedule::advance_time`. Each page said so, and neither mentioned the other. `reference --check` passes, and the run ends "at t = 1" with half of the physics done. The author suspected it while writing, found no answer in the manual, and saw it in the series. | `implicit.md` shows the two together, with a second scalar. |
+| The only compile error: `auto random = region.get_random_stream(...)` copies a stream. | `particles.md` has the declaration. |
+| The import was refused, because a persistent field of deposits was not in the file. The error named the remedy. | `import.md` says that each such field needs an entry, and shows an empty name in a list. |
+| `import.md` allowed deleting the file after the first steps. `export --step 0` then failed. | It lists what still needs the file. |
+| The progress lines said "26:04:15 left" in a run of under a minute, because they count to `--steps`. | `simulated-time.md` says so. The runtime cannot know the step at which `end_run` will come. |
+| `simulate --faults` called the eviction of a replaced machine "false". | `simulator.md` says that only outages count as causes. |
+| The only preconditioner in the manual was for one component. With one, a scalar `advance_factor` appeared in the series. | `implicit.md` covers both. |
+| `porting.md` and the tutorial sent codes with particles to the core API, and `troubleshooting.md` did not know `export --recompute`. | Rewritten. |
+
+Refusing the doubled time in the library was considered, and not built. A control function may rightly set that scalar, as after a
+rejected retry, and `advance_time` is an ordinary control call.
+
+The campaign ran with `run` on 3 cores, not under Slurm:
+
+| step | result |
+|---|---|
+| 5 nodes with an archive and `--commit-interval 4`; one node killed; `stop` | Exit code 75 at step 72. The archive had that step and the kept step 64. |
+| A resume on 3 empty directories from the archive, without the imported file, under a Python consumer | It ended by `end_run` at step 410. All 106 printed digests were those of `reference`. The 8 kept steps had exactly the times 0.5 to 4. |
+| The same command with a larger `--steps` | The run stayed ended. |
+| `--from` with another wind and stop time | The last digest was that of `reference --from`. |
+| A rebuild with a preconditioner, which moves the particles to another block | A resume was refused, and `--from --from-step 128` gave the last digest of `reference --from`. |
+| Python | Patches, particles, the series, `xarray.concat` over the kept steps, `recompute=True`, and particles in yt all worked as written. |
+
+**What this says about the manual.** Pages that were written with their feature were right about that feature. The mistakes lay between
+two features, and in older pages that a feature had outdated. A comparison with the source found one wrong value among the
+named constants that the manual states: the send window is 8 MiB, not 12. Five workloads, two public calls and two limits were
+missing.

@@ -358,3 +358,130 @@ commit. Over 150 further starts near that limit and the 1,580 simulations did no
 
 One of those simulations, with steps of 80 s and 40 epochs, committed nothing within the checker's 170 s. It was not shown to be only slow. Before the first commit, one
 survivor gets all tiles of a lost node, which would explain it.
+
+# The audit before release 0.2
+
+Its auditor had written none of the code. The audits between the fifth and this one are in [the list of promises](promises.md#audits).
+No client saw a wrong digest, wrong byte, gap, repeat or wrong task total, and no acknowledged step was lost within the stated assumptions.
+It found four defects, all of progress or of reporting. They are fixed, but [one case](#the-open-case) of the first remains.
+
+## Method
+
+Each run is a *history*: `node` processes in one network namespace per host, one to two minutes of random faults, and concurrent clients that call `watch`,
+`status`, `export`, `list-steps`, `series`, `metrics` and the Python consumer. The checker compares the record with `reference`. It hashes every exported byte and
+counts the copies with its own readers. Its self test planted 21 violations in passing histories, and it flagged all 21.
+
+Earlier histories had at most 3 workers and one data layout, and checked most new features only by digests. These kinds of history are new:
+
+| kind | what it does, beyond the common faults |
+|---|---|
+| workers | 4 to 33 workers per node, mostly with steps of several MiB, so link threads and data links run. Some have partly rewritten records of over 2 MiB. |
+| particles, implicit | `examples/neutrals` and `examples/implicit`, on 1 to 8 workers. |
+| power | Each node has an ext4 loop device, which a power loss shuts down without a flush. After a loss of all power, 3 random subsets without 2 disks must each give the acknowledged step or a later one. |
+| diskless | `--archive-interval` of 1 to 3 s, and all directories are deleted at once. The archive must verify, be at most 4 s older than the interval allows, and have the step that `status` named. |
+| recomputation | 4 or more of 7 to 9 nodes lose their records, and a majority of the logs remains. During the recomputation come more faults, a crash or power loss of all nodes, a second such loss, or the return of the lost copies. |
+| racks | 3 to 5 racks. One dies, goes silent or is cut off, often with its disks. The others must commit and serve saved steps. |
+| replay | A kill late in a commit interval of 50 to 600 steps, and 1 or 2 more faults before the next commit. |
+| large | 60 to 72 nodes in 4 racks. |
+| lending, 32 slots, degraded | 16 to 36 nodes under heavy lending; joins and losses around the size at which the reduction tree changes its radix; faults while a slow node is excluded. |
+| corruption | Bit flips in the segments of 2 nodes. |
+
+The common faults are kills, pauses, partitions, one-way, flapping and slow links, slow processors, full, failing and hung disks and mounts, empty disks, old disks,
+additions, drains, `prune`, stops and crashes of all nodes. Nodes on one host use shared memory, or TCP if `--advertise` differs from `--listen`; some runs mix both.
+Task totals are now also compared after a faulty stop and after a restart of all nodes, for the report's own window.
+
+Four smaller checks ran beside them. *Resumes* restarts one `run` about 20 times with other node counts and deleted directories. *Workflows* checks the kept steps
+after random settings, backups and `prune` commands. *Repeated work* loses 2 of 12 nodes, the second shortly after the first, late in an interval of 200 steps. It requires that under 21% of an interval's tasks
+run again, where restarting the steps would repeat about 60%. *Stops* ends a run during a recomputation, and resumes it.
+
+## What ran
+
+Release builds, on 6 cores of a shared machine whose load average was mostly 90 to 280. The last two rows are the repeat after the last fix, and have the same product code.
+
+| commit | histories (seeds) | other checks | simulated campaign |
+|---|---|---|---|
+| `3b5c6a5b` | 194 (90001-98025), 15 flagged | 5 each of resumes and workflows, 8 of repeated work, 12 stops | 10,900 seeds from 91,000,000, of which 1 failed |
+| `d4a369b8` | 23 (from 910000), 2 flagged | | 1,900 from 92,000,000 |
+| `02cb3c0d` | 112 (from 911000), 4 flagged | 5 each of resumes, workflows and repeated work, 22 stops | 6,800 from 93,000,000. One got a SIGTERM from outside, and passes when replayed. |
+| `1c66c12a`, under ThreadSanitizer at `-O1` | 17 (from 960000) with 4 or 8 workers, 1 flagged; no race | | |
+| `47596a95` | 67 (from 914000), 2 flagged | 4 each | 5,000 from 94,000,000, of which 1 failed |
+| `8d20ced1` | 45 (from 915000 and 916000), none flagged | 1 each | 1,600 from 96,000,000 |
+| `6caf77b4`, as CI built it | 48 (from 917000), none flagged | 2 each, and 2 stops | 3,200 from 97,000,000 |
+
+The campaign rotated through all its modes, also with racks. Of the 24 flagged histories, 14 show defects, and 10 are mistakes of the check.
+
+| count | all 506 histories | the 93 after the last fix |
+|---|---|---|
+| Delivered steps, each compared for its digest and order | 439,799 | 141,656 |
+| Exports, each hashed byte by byte | 46,623 | 7,996 |
+| Counts of a step's copies on the disks | 12,780 | 2,272 |
+| Histories whose task total was compared | 493 | 93 |
+| Required pauses, with 2 nodes or 2 writable disks | 73 | 18 |
+| Kills; pauses; partitions | 3,592; 1,802; 431 | 703; 331; 89 |
+| Empty disks; old disks; I/O faults of a disk | 645; 73; 304 | 120; 21; 57 |
+| Power losses on ext4, of some nodes; of all | 261; 113 | 50; 18 |
+| Losses of all directories in RAM | 82 | 12 |
+| Losses of over 2 nodes' records; recomputations with a fault in them | 296; 192 | 44; 30 |
+| Lost racks | 101 | 20 |
+| Further faults between a kill and the next commit | 160 | 29 |
+| Histories with 60 or more nodes; with 8 or more workers on a node | 18; 60 | 3; 20 |
+| Histories of `neutrals`; of `implicit` | 92; 52 | 21; 7 |
+| Histories with shared memory; with only TCP within a host | 101; 27 | 28; 4 |
+
+The other histories have one node per host, and so use TCP.
+
+## Findings
+
+| defect | how it was shown | state |
+|---|---|---|
+| A correct run failed, because losses from outside were blamed on a long task. One of the two "absent" nodes had rejoined since, and was then lost for another reason. | `fault_campaign --turnover --replay 91002611` | Fixed in `d8a22c32`, for nodes that have rejoined. |
+| With an archive, a stop during a recomputation abandoned it. The nodes waited 90 s for the lost records, and exited with 1. | Every stop at `3b5c6a5b` | Fixed in `070d98c0`: 23 of 23 such stops then archived the last step and gave 75, 12 of them with a further fault. A stop in the pause before the recomputation still gives 1, as documented. |
+| An evicted live node exited with 1 if one disk operation failed during its restart. | History 96008 | Changed in `47129091`, which retries. It depends on timing, and the audit did not repeat it. |
+| After a recomputation the report omits all earlier steps, and with them the outage. Its totals are exact for the window that it has. | History 92007, and 12 more with the same flag | Fixed in `e646127b`. No later history had that flag. |
+
+For about 2 s after a recomputation, `status` still calls the restored step incomplete. `min_copies` is only a lower bound, and the warning ends by itself.
+
+These histories were flagged by mistakes of the check:
+
+| history | flag | cause | change to the check |
+|---|---|---|---|
+| 94001 | A `watch` missed the end. | It had one address, on which the next job did not start. That is documented. | Such a client is not counted after a resume from the archive. |
+| 91008 | No commit for 75 s. | An interval of 600 steps at 4.5 steps per second. `metrics` showed steady progress. | Long intervals get cheaper steps. |
+| 92004 | No commit for 150 s. | Implicit steps took 15 s under that load, and step 28 has 4 times their iterations. Tasks ran throughout. | The mesh is smaller. |
+| 934002, 960005 | The last 20 steps took over 150 s. | Implicit steps of about 10 s, which kept committing. | The timeout is per commit. |
+| 931014 | `watch --report` exited with 1. | All nodes were killed between the last step and the report. It had delivered every step. | None. |
+| 944001 | All nodes exited with 1 at the first start. | The first node's mount of the archive returned I/O errors, and the error named the file. That is documented. | None. |
+| 95011, 930009 | The report lacks steps. | Every node had been killed, or evicted and restarted, so the window began again. | None. |
+| 980026 | No commit for 75 s. | Without retention, 3,681 steps filled 3 disks. The run paused and named them. | None. |
+
+## After the later fixes
+
+A model that had written none of the code repeated a short audit on 93e9b316, with 27 histories (seeds 1181000 to 1187001): 684 kills, 320 pauses, 47 partitions and 2,752 exports.
+No client saw a wrong digest, a gap or a repeat. Five were flagged:
+
+| history | cause |
+|---|---|
+| 1181001 | The known issue of a stop before a recomputation. |
+| 1184003 | Three nodes were killed at the final step, so it could not be archived, and the invocation exited with 1. The resume succeeded. The guarantees list that case. |
+| 1184001 | The checker: two report windows add up to the reference's total. |
+| 1186000, 1186001 | Commit intervals of 600 steps took over 75 s, while computing steadily. |
+
+Of 3,250 simulated seeds from 118000000 and 450 of `--turnover`, one failed: [a forced restart](bugs/membership/recover-before-the-newest-log.md) dropped an acknowledged step. Only
+simulated seeds and the test suite ran after that fix. The auditor also read the changes to the checker above, and found none that hides a violation. The flagged histories had been
+deleted, so it could not check them again.
+
+## The open case
+
+`fault_campaign --turnover --replay 94002624` fails at `47596a95`. Two nodes are lost from outside while they run the same task of several seconds, and neither returns
+within 15 s. The run then fails and blames the task, as [the rule](../docs/guide/debugging.md#nodes-that-are-killed) says. No data is lost. It was 1 of the 1,600 such
+seeds after `d8a22c32`. A seed belongs to one build, so the later seeds that passed do not show that it is gone.
+
+## Not covered
+
+- Separate machines, added latency and packet loss: this kernel has no `netem`. No history had more than 72 nodes or lasted more than a few minutes.
+- A disk that loses its own cache, and file systems other than ext4 and tmpfs.
+- Slurm, imports, AddressSanitizer, memory bounds and security. `--from` ran only in the workflows. `--restart`, `--max-pause` and marked steps ran only in the simulator.
+- The three failures at scale and the idle time, which only the project's tests and benchmarks check.
+- Nothing measured how evenly a replay was spread, or proved that a second fault came before its end. It came before the next commit.
+- `make test-planted-faults`, and the scripts that reproduce earlier bugs.
+- On 6 busy cores, the workers of one node seldom run at the same instant, so races between them are less likely than on a machine of their own.

@@ -7,7 +7,7 @@ The last column names the check:
 
 | check | what it does |
 |---|---|
-| history | Runs 3 to 16 `node` processes in one network namespace per host, for one to two minutes of random faults. It records every request and reply of concurrent clients, and checks the record. It has its own readers of exports and segments, and counts the copies on the disks. |
+| history | Runs 3 to 72 `node` processes in one network namespace per host, for one to two minutes of random faults. It records every request and reply of concurrent clients, and checks the record. It has its own readers of exports and segments, and counts the copies on the disks. |
 | cluster | Runs a random program on 3 to 8 nodes of 1 to 33 workers, over TCP, shared memory or both, with kills, pauses, empty disks, additions and drains. It compares digests, exports and task totals with `reference`. It also runs under ThreadSanitizer. |
 | campaign | The simulator's [fault campaign](../docs/internals/testing.md#the-fault-campaign), with new seeds. |
 | power | The cluster check with each node on its own ext4 loop device. A power loss shuts the file systems down without flushing their logs or dirty pages. After a loss of all power, the acknowledged step or a later one must be whole without 2 random disks. |
@@ -34,6 +34,7 @@ Except for the campaign and the tests, these checks are scripts that are not in 
 | topic | promise | check |
 |---|---|---|
 | Copies | They span 3 failure domains whenever 3 can store, and are spread again when a domain returns. | history |
+| | With 3 or more racks, copies and voters span racks, so a run outlives a whole rack. | history, campaign |
 | | `min_copies` and `min_failure_domains` never exceed what the disks hold. | history, campaign |
 | | Repair restores 3 verified copies after a loss, and before the nodes exit at the last step. | history, campaign |
 | | A read never returns corrupt bytes. It uses another copy, or names the loss. | history, campaign |
@@ -46,7 +47,12 @@ Except for the campaign and the tests, these checks are scripts that are not in 
 | | An evicted node that lives rejoins by itself. One broken link evicts nobody. | history |
 | | A stop ends all nodes at one step with exit code 75, and the same command resumes, also with other workers. | history |
 | | `--max-pause` stops a paused run as a signal does. | by hand |
-| | A run that has lost all copies of a record computes it again, and checks it against its commit. | campaign |
+| | `--restart` starts a killed or hung node again, up to 3 times in 10 minutes. | campaign, tests |
+| Recovery | Only the lost nodes' tasks run again. Up to 64 survivors share them, and may fail meanwhile. | history, campaign |
+| | With commits over 256 steps apart, a crash repeats at most two checkpoint intervals. | tests |
+| | A run that has lost all copies of a record computes it again, if a majority of the voters and 3 disks remain. It checks each step against its commit before it stores it. | history, campaign |
+| | Meanwhile the committed step never decreases, and a further failure or a restart of all nodes only delays it. | history, campaign |
+| | A slow node is excluded and later readmitted, and at least 3 nodes stay active. | tests |
 | Retention | Nothing is deleted without a rule or `prune`. Reading a dropped step says that it was dropped. | history |
 | | A consumer skips no step, and its unread steps are kept. | history |
 | | Settings change only if a resume names them. A new rule deletes nothing that was kept. | history, campaign |
@@ -54,12 +60,17 @@ Except for the campaign and the tests, these checks are scripts that are not in 
 | Archive | It gets each selected step and the last one, atomically, also with 2 bad mounts or after 2 losses. | history, campaign |
 | | Nodes delete a kept step only after reading it back from the archive. | campaign |
 | | A failing archive does not stop the run, and `status` warns. Empty nodes resume from it. | history |
+| Data in RAM | Each step still outlives any 2 nodes. `status` warns, and names the steps that a loss of all power would cost. | history |
+| | That loss is at most `--archive-interval` plus the time to write one step. | history |
 | Clients | `export` gives the reference's bytes from a running cluster, a stopped one or an archive, with 2 nodes down. | history, cluster |
 | | A failed export leaves no file. `series` and `list-steps` are exact and complete. | history |
 | | The report's steps and task totals are exact, and equal on all nodes. | history, cluster |
 | | The dashboard's causes add up to its lost time, and it shows losses and pauses. | by hand |
 | Slurm | A reboot or a killed job step loses no commit. The job requeues itself once the archive has advanced. | Slurm |
 | Programs | No output depends on nodes, workers, policy, costs or audits. | cluster, programs |
+| | Nor does it depend on TCP or shared memory. A failed data link of a node with many workers loses no message. | history, cluster |
+| | Particles have the same ids, random numbers and bits on any nodes and after any fault, and deposits conserve. | history, programs |
+| | Implicit steps and Krylov solves have the same bits on any nodes and after any fault. | history, programs |
 | | A broken rule, a crash or a non-finite value fails the run with the same named error from each command. | tests |
 | | Regrids and flux updates conserve, and solves reach their tolerance or fail the step. | programs, tests |
 | | A task of any finite length finishes, and `replay` runs a failed one alone. | tests |
@@ -70,7 +81,8 @@ Except for the campaign and the tests, these checks are scripts that are not in 
 
 [Guarantees](../docs/reference/guarantees.md) states where the manual promises less than the requirements. The main cases
 are that tasks must be deterministic, that an archived step has one copy, that only archived steps outlive a batch job,
-and that 2 lost logs of 3 or 4 need `recover`.
+that a loss of all power leaves only the archive if the data is in RAM, that a recomputation repeats the work of all
+nodes, and that 2 lost logs of 3 or 4 need `recover`.
 
 ## Audits
 
@@ -152,3 +164,7 @@ Of 177 scripts that reproduce earlier bugs, 175 pass on `19b76c55`. Three of the
 the timeout of its setup under load and passed when repeated. The other two need release 0.1.
 
 Not covered: separate machines, a disk that loses its own cache, and `make test-planted-faults`.
+
+## The audit before release 0.2
+
+It is in [promise-audit.md](promise-audit.md#the-audit-before-release-02).

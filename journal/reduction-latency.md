@@ -37,7 +37,7 @@ Milliseconds per round on 499 `slow` nodes over 30 rounds, and per step of 22 ro
 
 Over 8 steps with the cold start, `solver.toml` went from 2,090 to 1,809 ms a step: 1.16 times as fast, where the goal was 1.3.
 
-Chosen: radix 4 always, and mirrors where they pay. Two reports of one subtree are compared by a count of changes, not by arrival, because either twin may lack a part.
+Chosen: radix 4, later [only above 32 nodes](#small-clusters-lose-with-radix-4), and mirrors where they pay. Two reports of one subtree are compared by a count of changes, not by arrival, because either twin may lack a part.
 
 One run of radix 16 with mirrors on 256 `fast` nodes had a commit gap of 0.57 s after its reductions had finished. That was not investigated.
 
@@ -94,4 +94,15 @@ steps would be 1.3 times as fast as those of d32fc89 with it. Opening links ahea
 | 12 | 725 (717 to 733) | 697 (689 to 707) |
 | 24 | 800 (798 to 804) | 771 (770 to 781) |
 
-The simulator had predicted the opposite for 24 nodes with a network between them. Choosing the radix by the size of the view and the cost of a message should remove the loss. It is not built, and the crossover is not measured.
+The simulator had predicted the opposite for 24 nodes with a network between them.
+
+**So a view of up to 32 slots now uses radix 16.** The slot count decides, not the member count, so that a failure does not replace the whole tree. A flat tree of radix 32 was rejected on paper: it
+would open links that the tree of commits does not have, and a degraded leaf of it could be a parent in that tree. Median (range) of 4 alternating runs of 6 steps, with equal digests:
+
+| nodes | d32fc89 | radix 4 | radix by the view |
+|---|---|---|---|
+| 12 | 714 (705 to 719) | 735 (731 to 750) | 714 (710 to 719) |
+| 24 | 760 (749 to 779) | 787 (776 to 794) | 760 (755 to 768) |
+| 32 | 747 (742 to 815) | 776 (764 to 799) | 745 (736 to 782) |
+
+32 is the largest size that one machine can measure, not a measured crossover. Between 33 and 498 nodes only the simulator speaks for radix 4.

@@ -104,6 +104,21 @@ wait for a running task, and a survey with tiles is usually a barrier.
 The cases above ran with a trial price of 6.6 us per node and 0.4 us per tile, which two measurements did not determine. It exposed that `test_busiest_node_grows_far_slower_than_node_count` passes only because its larger cluster
 declines to list tiles. At the trial price it listed them, and the longest callback grew 3.5-fold.
 
+## The largest simulations
+
+Single runs of `large_clusters.py` at 3b5c6a5b:
+
+| case | nodes of 32 workers | steps | ms per step, with the start | in the second half | in tasks there | longest callback, ms | the simulator needed |
+|---|---|---|---|---|---|---|---|
+| `campaign` | 10,000 | 12 | 64.8 | 49.7 | 64% | 20 | 45 CPU minutes and 48 GiB |
+| `strong_scaled` | 32 | 24 | 43.0 | 45.6 | 52% | 6.0 | |
+| `strong_scaled` | 256 | 24 | 52.0 | 54.0 | 48% | 9.4 | 31 CPU minutes for both sizes |
+
+On 10,000 nodes the last 8 steps were committed in two groups of 4, about 0.2 s apart. So the second half is one such group.
+
+The costs of `strong_scaled` were fitted to a real run at a load of over 100, which is probably why 32 nodes reach 52% here and 59% above. The two rows share their costs, so
+8 times as many nodes make a step 18% longer. At 140 MB per simulated node, 1,024 nodes need more than the machine's 125 GiB.
+
 ## Planted faults
 
 | fault | test | result |
@@ -121,8 +136,8 @@ declines to list tiles. At the trial price it listed them, and the longest callb
 | target | measured | cause of the gap | tried |
 |---|---|---|---|
 | the busiest node from 256 to 10,000 nodes: at most 2x | [0.8x in bytes, 2.0x in CPU time](growing-callbacks.md), before surveys became cheaper | | |
-| campaign variant on 10,000 nodes: 43 ms | 43.8 ms on 64 and 47.3 on 2,000. 10,000 did not finish in 290 s. | Two rounds of 20 ms tasks after the probes, on the last node. | Parallel borrowed tasks, a limit per patch, long tasks first. |
-| `strong_scaled` on 1,024 nodes: 80% in tasks | 59% on 32 nodes in steps 13 to 24, and on 64 in steps 17 to 22. 1,024 was not run to its end. | CPU time outside tasks limits it to 77%. The rest is imbalance and the ends of steps. | Halos on link threads, three prices of bytes. |
+| campaign variant on 10,000 nodes: 43 ms | 43.8 ms on 64, 47.3 on 2,000, and [49.7 on 10,000](#the-largest-simulations). | Two rounds of 20 ms tasks after the probes, on the last node. | Parallel borrowed tasks, a limit per patch, long tasks first. |
+| `strong_scaled` on 1,024 nodes: 80% in tasks | 59% on 32 nodes in steps 13 to 24, and on 64 in steps 17 to 22. With costs from a loaded machine, [52% on 32 and 48% on 256](#the-largest-simulations). 1,024 do not fit in memory. | CPU time outside tasks limits it to 77%. The rest is imbalance and the ends of steps. | Halos on link threads, three prices of bytes. |
 | `blob` and `edge`, 2,000 over 64 nodes: 2x | 2.5x each. 1.9x and 2.5x after the first 8 steps. | The serial kernels of the gathering patches. | No moves for messages, cheaper surveys. |
 | `solver.toml` on 500 machines: 1.3x | [1.06x on 499 machines](reduction-latency.md#the-answer), within the noise. 1.16x simulated. | Workers wait 60% of the time for the slowest machine of each round. | Radix 4, mirrors, recursive doubling. |
 | the simulator: within 15% | 12 of 16 cases, against the fastest of 3 noisy runs. The worst is -26%. | Idle time of real runs. | Link and disk threads, a fitted slowdown of tasks. |

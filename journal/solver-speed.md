@@ -264,33 +264,33 @@ spectral diffusion of `blob2d` is a third of its task time: four transforms, and
 
 ## The targets
 
-The peers ran in three alternating runs on pinned cores of the EPYC machine, with priority but at a load of 130 to 180. A core that is
-taken away stalls all nodes, so Nudge's ratios were better on the less loaded machine above. Times are ms per step or solve. At 1024^2 a run timed 100 steps.
-The programs lacked the last changes to the engine and the mesh library.
+The peers ran in three alternating runs on pinned cores of the idle EPYC machine, against 3b5c6a5b. Times are ms per step or solve. At 1024^2 a run timed 100 steps.
+An earlier series at a load of 130 to 180 gave 2.8, 1.6, 3.5, 3.4 and 1.1: a core that is taken away stalls all nodes.
+
+The first idle series of the Poisson solve gave 190 (190-203) against 447 (412-519), which would have met the goal. But the benchmark instantiates MLMG's smoother, and had been
+compiled for AVX-512. The table has MLMG for x86-64-v3, which the build now selects. In patches of 256^2, that series took 131 (110-170) against 151 (139-168).
 
 | target | goal | Nudge | peer | ratio of medians | measured cause of the gap | designs tried |
 |---|---|---|---|---|---|---|
-| `blob2d`, 256^2, 8 cores | 4x | 2.61 (2.49-3.27) | 7.34 (6.74-8.41) | 2.8 | In a trace, a stage takes 700 us: 260 in tasks, the root's included, and the rest in three hops and stage changes. | kept setups, vector transforms, immediate replies, 4 nodes |
-| `blob2d-outerloop`, 256^2 | 4x | 3.12 (1.77-3.51) | 4.92 (4.91-5.08) | 1.6; 2.5 before | The same hops, with less work between them. | the same |
-| `blob2d`, 1024^2 | 4x | 29.9 (27.4-38.5) | 106 (106-108) | 3.5 | The six transforms of a stage are nearly half of the tasks in `perf` at 256^2. | the same |
-| `blob2d-outerloop`, 1024^2 | 4x | 22.1 (18.6-23.5) | 74.2 (72.4-77.6) | 3.4; 4.4 before | The load: single runs reach 4.2. | the same |
-| Poisson, 2048^2, 16 cores | 2x | 345 (323-400) | 366 (313-443) | 1.1 | [The roofline](#the-roofline-of-the-poisson-solve): two thirds are the runtime and idle time. | relaxed interfaces, the smoother, prefetching, more sweeps, [other cycles](multigrid.md#the-cycle) |
-| `blob` in the suite | 3.5x | | | 4.2 before the later changes | Met. | |
+| `blob2d`, 256^2, 8 cores | 4x | 1.29 (1.13-1.40) | 4.35 (4.28-4.45) | 3.4 | In a trace under load, a stage takes 700 us: 260 in tasks, the root's included, and the rest in three hops and stage changes. | kept setups, vector transforms, immediate replies, 4 nodes |
+| `blob2d-outerloop`, 256^2 | 4x | 1.15 (0.97-1.16) | 3.08 (3.05-3.10) | 2.7 | The same hops, with less work between them. | the same |
+| `blob2d`, 1024^2 | 4x | 14.6 (12.2-20.1) | 71.2 (70.9-74.0) | 4.9 | Met by the medians. The worst run gives 3.5. | |
+| `blob2d-outerloop`, 1024^2 | 4x | 11.8 (8.9-13.1) | 48.0 (47.6-63.1) | 4.1 | Met by the medians. The worst run gives 3.7. | |
+| Poisson, 2048^2, 16 cores | 2x | 211 (211-217) | 223 (219-237) | 1.1 | [The roofline](#the-roofline-of-the-poisson-solve): two thirds are the runtime and idle time. | relaxed interfaces, the smoother, prefetching, more sweeps, [other cycles](multigrid.md#the-cycle) |
+| `blob` in the suite | 3.5x | | | 5.2 at 2566762 | Met. | |
 | the developed blob | 3.5x | | | 3.4 before them | A traced step with one cycle had 21 dependent hops, 4 of them for the trees, and 12 patches per node. | predicted guesses, kept trees |
-| `edge` in the suite | 2.4x | | | 1.9 before them; its tasks are now 15% shorter | Halos are 125% of a patch, and take 28% of `reference`. Flux updates take 26%, the solvers 15% and the other kernels 9%. | the two tables above |
+| `edge` in the suite | 2.4x | | | 2.1 at 2566762 | Halos are 125% of a patch, and take 28% of `reference`. Flux updates take 26%, the solvers 15% and the other kernels 9%. | the two tables above |
 | 2,000 simulated nodes over 64, with measured kernel times | 2x | | | `blob` 2.5, `edge` 2.5 | The root of a cycle has one row and one record per patch. That of a line solve has up to 256 records. | [two distributed coarse grids](coarse-grid.md), merged ends, the faster root task, which this figure lacks |
 
 The largest differences of the fields, relative to their largest values:
 
 | program | compared with | difference | tolerance |
 |---|---|---|---|
-| `blob2d` and `blob2d-outerloop`, both sizes | BOUT++ | 5e-13 | direct solves |
+| `blob2d` and `blob2d-outerloop`, both sizes | BOUT++ | 2e-12 | direct solves |
 | Poisson, 2048^2 | d32fc89 | 5e-12 | 1e-10 |
 | `blob`: the suite's 24 steps, and 700 of the developed blob | d32fc89 | 1e-6 and 4e-6 | 1e-5 |
 | the suite's `edge` with `max_level` 0, 16 steps | d32fc89 | 8e-14 | direct solves |
 | the suite's `edge` | 19b76c5 | 5e-14 | |
 | | d32fc89 | 5e-5, in the current | |
 
-The last difference first appears in the state that the first regrid prolongs. Three fixes since d32fc89 apply there or next to it: the
-limited prolongation uses [boundary kernels](bugs/mesh/prolongation-ignored-boundary-kernel.md), ghost cells
-[are weighted](bugs/mesh/volume-weight-between-levels.md), and line solves keep their range. I did not separate their shares.
+The last difference [comes from a fix of the line solves](compatibility.md#which-change-moved-edge).

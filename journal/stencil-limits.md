@@ -106,7 +106,20 @@ day's changes to the engine and to storage. Its digests equal those of 19b76c5.
 
 An earlier series at a load of 160 to 180 gave the ratios 1.5, 1.3, 1.5 and 1.7, and 1.05 and 0.87 against the best boxes. There Nudge's new version always ran first, and in
 heat 32^3 and refined Euler was slower than 19b76c5. With the order reversed, heat 32^3 took 2.22 to 2.44 s against 2.45 to 2.64, and refined Euler 3.39 and 3.42 against 3.73
-and 3.85. So these wall times cannot resolve the gains above, and no idle machine had AMReX.
+and 3.85. So these wall times cannot resolve the gains above.
+
+The same script on the idle machine, at 3b5c6a5b and with the data on its disk, gave the medians and ranges that the last table uses:
+
+| | Nudge | AMReX, equal patches | AMReX, best boxes |
+|---|---|---|---|
+| heat 32^3, 500 steps | 1.69 (1.65 to 1.76) | 2.57 (2.57 to 2.62) | 1.49 (1.47 to 1.60) |
+| heat 16^3, 300 steps | 1.57 (1.48 to 1.65) | 2.25 (2.13 to 2.47) | |
+| Euler 32^3, 100 steps | 3.09 (2.91 to 3.20) | 3.92 (3.38 to 4.64) | 2.74 (2.63 to 3.07) |
+| refined Euler, 30 steps | 2.32 (2.10 to 2.44) | 3.94 (3.78 to 4.13) | |
+
+So the load had hidden no gain: the ratios are those of the loaded machine, or 0.1 lower. The causes below were profiled under load.
+A second idle series at 1eb49b40, on the [performance page](../docs/reference/performance.md#stencils-in-amrex), gave 1.6, 1.3, 1.6 and 1.6, and 0.95 and 1.05 against the best boxes.
+So idle series differ by up to 0.3, mostly by AMReX's Euler.
 
 Heat 32^3 is not slower than at d32fc89, as [one series](mesh-staging.md#against-amrex) had suggested: 19b76c5 took 3.42, 3.44 and 3.47 s against 3.94, 3.60 and 3.78.
 
@@ -114,9 +127,9 @@ Heat 32^3 is not slower than at d32fc89, as [one series](mesh-staging.md#against
 |---|---|---|---|
 | heat 32^3, 2x | **1.5x** | The mesh library has 54% of the CPU time, and is within 1.1 to 1.5 times of the memory roofline. The operating system has 18%, and the workers were idle for 12 to 35%. | Slabs, stored ghost cells, no zero fill, output in place, prefetches |
 | heat 16^3, 2x | **1.4x** | The mesh library has 12 of 30 us per patch. The rest is 6 messages and 2 tasks in the engine, and 13% in the operating system. Twice AMReX's speed is 26 us with the idle time. | The same |
-| Euler 32^3, 2x | **1.4x** | The arithmetic alone takes 1,210 us per patch and stage, and twice AMReX's speed is 2,360. The data path adds 770, and the process 470. Each step has a global minimum and each worker 8 patches, so 17 to 28% is idle. | Staging by tile, tile shapes, prefetches, wider vectors |
-| refined Euler, 2x | **1.7 to 2.0x** | The workers were idle for 33 to 40%, of which 10 points are the start. | As for Euler |
-| heat against the best boxes, 1.2x | **1.0x** | Both are bound by memory. The halos of 32^3 patches add 19% to the traffic, and those of AMReX's boxes 7%. | As for heat |
+| Euler 32^3, 2x | **1.3x** | The arithmetic alone takes 1,210 us per patch and stage, and twice AMReX's speed is 2,360. The data path adds 770, and the process 470. Each step has a global minimum and each worker 8 patches, so 17 to 28% is idle. | Staging by tile, tile shapes, prefetches, wider vectors |
+| refined Euler, 2x | **1.7x** | The workers were idle for 33 to 40%, of which 10 points are the start. | As for Euler |
+| heat against the best boxes, 1.2x | **0.9x** | Both are bound by memory. The halos of 32^3 patches add 19% to the traffic, and those of AMReX's boxes 7%. | As for heat |
 | Euler against the best boxes, 1.2x | **0.9x** | 1.2x is 2,550 us per patch and stage, so the 2,450 us of CPU time would leave 4% for idling. AMReX's boxes have half the ghost cells. | As for Euler |
 | the vortex on one core, which took 4 times as long as AMReX's | **4.3 times as fast:** 6.3, 6.9 and 5.9 s against 33.0, 26.2 and 27.1 | Met, by [cell tables](cell-tables.md). The two are not the same program. | |
 | only the ghost cells that a kernel reads | [built](mesh-staging.md#fewer-ghost-cells) | | |

@@ -57,7 +57,7 @@ still cannot fail a correct run.
 backups while the thief's link is closed did not change that case, and was removed. Announcing all backups, or all replayed work after a double loss, would tax runs without a fatal task.
 
 If *every* borrowed task is fatal, 14 to 16 of 16 nodes end, in the traced run before any new epoch, as they do if every patch has a fatal task. All owners lend at once, so no
-rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which forgets the losses: 6 to 15 nodes ended.
+rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which forgets the losses: 6 to 15 nodes ended. [Many more seeds](bugs/engine/task-that-ends-its-thieves.md) found two further causes.
 
 With a restart every second among 40 nodes, announcements to the next two ranks cost about 0.8 of 13 steps over 8 seeds, mostly in single delays of 0.4 s. The witnesses are now the
 node's watchers, whose links are open already.

@@ -128,7 +128,7 @@ small patches on 2,000. Those runs had 20 to 40 steps, so most of it is the freq
 
 ## Targets missed
 
-[performance.md](../docs/reference/performance.md#separate-machines) has the figures.
+[Another entry](figures-before-0.2.md#separate-machines) has the figures.
 
 **The stiff source is 1.23x `barrier`, not 2x.** Without the source, the default took 222 in one run. With the source's 53 ms of tasks spread perfectly and at no cost, that
 makes 275, or 1.7x. The other 100 ms are the flare, which moves by a finest patch every 2 steps, so the busiest node has twice the mean CPU time. A hot patch costs an estimated 3 ms more per step, and moving

@@ -173,10 +173,12 @@ a stall of 5 ms dominates it. Now long tasks may take a third of the time, and a
 
 | target | measured | cause of the gap | tried against it |
 |---|---|---|---|
-| 16^3 heat on 28 workers 3.3 times as fast | **Met:** 4.9 ms (4.8 to 4.9) against 18.0 (15.7 to 21.9), on nodes of 28, 1 and 1 workers | The first table's 10.2 ms had one node own all patches. Against that figure the gain is 2.1x. | |
+| 16^3 heat on 28 workers 3.3 times as fast | **Met:** 5.1 ms (5.0 to 5.9) against 17.4 (17.3 to 25.9), on nodes of 28, 1 and 1 workers | The first table's 10.2 ms had one node own all patches. Against that figure the gain is 2.0x. | |
 | node lock held under 5% | 41%, and workers wait for it 2.2% of their time | work per step, see above | groups, delegation, the sample |
 | 5 us tasks 50% efficient | 41% (41 to 42) | 22% bookkeeping and waits, 23% visits, 14% idle. The event loop holds the lock for 16% of the time in holds of over 1 ms: the start, surveys and the end of 100 steps. | the same, polling, mimalloc |
-| `campaign`, `drift`, `uniform`, `solver` 97, 95, 95, 94% in tasks | 94, 87, 87 and 82%. `solver` had 86 to 87% over 3 steps on a quiet host. | I/O threads and visits take 2.1, 6.7, 6.8 and 5.6%. `solver` also waits 6% for its sums. | delegation, polling, unbound workers, inline tasks |
-| one-worker nodes no slower than d32fc89 | 12 nodes: heat 13.9 against 14.8 ms, `uniform` 117.6 against 118.0. **`solver` is slower,** 566 (549 to 575) against 523 (512 to 526) over its first 2 steps. | The [radix of the reductions](reduction-latency.md#small-clusters-lose-with-radix-4). | |
+| `campaign`, `drift`, `uniform`, `solver` 97, 95, 95, 94% in tasks | 95, 90, 90 and 90%, against 93, 83, 78 and 84% in alternating runs. They idle for 2, 3, 1 and 5%. | I/O threads and visits took 2.1, 6.7, 6.8 and 5.6% in the traces above. With those alone, the limits are 98, 93, 93 and 94%. `solver` also waits for its sums. | delegation, polling, unbound workers, inline tasks, [the I/O threads' priority](link-threads.md#threads-of-their-own-for-halos-and-copies-in-the-idle-time) |
+| one-worker nodes no slower than d32fc89 | **Met.** 12 nodes: heat 13.9 against 14.8 ms, `uniform` 117.6 against 118.0, and `solver` 714 against 714. | `solver` was 3% slower until [the radix of the reductions](reduction-latency.md#small-clusters-lose-with-radix-4) followed the view. | |
 | no callback over 50 ms | 430 ms with 400,000 patches on one node | walks over all patches | limits on record groups and on the walk of a tile table |
 | ThreadSanitizer with kills, regrids and loans, and digests with 128 workers | No report in `tests/test_sanitized_cluster.py`, nor in 3 pinned runs with 2 kills each. All digests were equal. | | |
+
+The rows of the node lock, the 5 us tasks and the callbacks were not measured again for release 0.2. [many-core-time.md](many-core-time.md) has the limits of the suite's light cases.

@@ -18,7 +18,9 @@ of the fault campaign. The other two, 5119 and 5830, failed in the same way with
 **Very many patches on one node, open.** Other callbacks still grow with a node's patches: the flush of a step's records, the census, the delivery
 of a reduction's result, and the moves of a new tile table. `Borrower::cancel_tasks` scans its whole queue for each message, and led one profile.
 With 400,000 patches, 1 of 2 runs of 6 steps had one eviction, and so had a run under `--policy shuffle`. Both runs with an eviction finished.
-`test_patch_with_very_many_children_evicts_no_node` now includes the step after the spawn. It depends on the load, and stays a non-strict expected failure.
+The test of 2 steps on real nodes came to pass: 3 of 3 times, on 4 cores at a load of 180. But 6 steps of 400,000 patches had an eviction there in the only run, and 1,600,000 patches had
+one for silence too. So the bug is open, and that test was too small. `test_longest_callback_does_not_grow_with_the_patches_of_a_node` replaces it with a strict one: in the simulator, the survey
+takes 15 ms for 10,000 patches and 60 ms for 40,000. The simulator does not charge the other callbacks, so a fix of the survey alone would need a new test.
 
 **The longest holds of the node lock,** with 400,000 children on one of 4 nodes, in single runs on a loaded machine. The goal is 50 ms.
 
