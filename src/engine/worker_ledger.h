@@ -25,7 +25,7 @@ struct QueuedTaskTotals {
   Duration elapsed_time{};
 };
 
-/// Everything in it is a sum or a set, so the order in which ledgers are applied does not matter.
+/// Ledgers are applied in any order, so what a patch has put into one may follow what it has since put into another.
 struct WorkerLedger {
   /// A larger contribution is passed on as it is, since a partial result per worker would take too much memory.
   static constexpr std::size_t kMaxSummedValueCount = 511;

@@ -61,7 +61,7 @@ class RecordWriter {
   /// True if `segment` is not null, and is full or can give way to one with the newly selected partners.
   [[nodiscard]] bool is_closing_due(const SegmentPointer& segment) const;
   void handle_writable_disk();
-  /// Gives `group` the data of the chunks that `segment` lacks. Returns false if they must be fetched first.
+  /// Gives `group` the data of the chunks that `segment` lacks. Returns false if it must wait for some.
   [[nodiscard]] bool supply_missing_chunks(RecordGroup& group, const ReplicatedSegment& segment);
   void fetch_missing_chunks(RecordGroup& group, const ChunkMap& missing_chunks);
 

@@ -66,10 +66,13 @@ void RecordWriter::fetch_missing_chunks(RecordGroup& group, const ChunkMap& miss
     request.chunks.erase(std::ranges::unique(request.chunks, {}, &ChunkExtent::offset).begin(), request.chunks.end());
     if (!request.chunks.empty()) requests.push_back(std::move(request));
   }
-  // A chunk without data was in the patch's previous record, which is still buffered or has been committed.
-  NUDGE_CHECK(unlocated_chunks.empty());
-
   const Step step = group.records.front().step;
+  if (!unlocated_chunks.empty()) {
+    // They are in an earlier, uncommitted record that has yet to arrive. The flush of its step appends this group too.
+    NUDGE_CHECK(step > context_.durable_step + 1);
+    return;
+  }
+
   fetcher_.fetch_chunks(requests, [this, step, expected_count = missing_chunks.size()](ChunkMap chunks) {
     fetched_chunks_ = std::move(chunks);
     const bool is_complete = fetched_chunks_.size() == expected_count;

@@ -128,7 +128,7 @@ class Storage {
   virtual void add_marked_step(Step step) = 0;
 
   /// Takes a record that this incarnation computed, once. Storage replicates and reports it, again in every new
-  /// epoch, until its step commits.
+  /// epoch, until its step commits. The records of a patch may come in any order.
   virtual void write_record(PatchRecord record) = 0;
   /// This node has no unfinished activation up to the commit step `step`, so batches should be flushed now. It may
   /// steal more of the step, and then calls again. `work` is what it finished since its previous call. `reductions`

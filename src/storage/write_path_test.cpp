@@ -49,6 +49,25 @@ TEST(WritePath, CollidingUnchangedChunksReachNewSegmentUnmixed) {
   for (const Step step : {Step{1}, Step{2}}) EXPECT_EQ(cluster.export_from_cluster(step, 0), expected);
 }
 
+TEST(WritePath, RecordWithUnchangedChunksMayPrecedeThePreviousRecordOfItsPatch) {
+  // Each record fills a group of a node with 8 workers, so it is appended as soon as it arrives.
+  StorageCluster cluster(3, {.patch_count = 1, .rewritten_bytes = 3 << 20, .static_chunk_count = 4}, {}, false, 8);
+  for (const Step step : {Step{3}, Step{2}, Step{1}}) {
+    PatchRecord record = cluster.create_record(step, 0);
+    for (std::size_t index = 0; step.value > 1 && index < record.chunks.size(); ++index) {
+      if (record.chunks[index].hash == cluster.create_record(step - 1, 0).chunks[index].hash)
+        record.chunks[index].data = {};
+    }
+    cluster.get_storage(0).write_record(std::move(record));
+    cluster.get_simulator().run_for(std::chrono::seconds(1));
+  }
+  for (const Step step : {Step{1}, Step{2}, Step{3}}) {
+    cluster.get_storage(0).finish_step(step, {}, std::vector<ReductionResult>{});
+    ASSERT_TRUE(cluster.wait_for_commit(step));
+    EXPECT_EQ(cluster.export_from_cluster(step, 0), cluster.get_expected_export(step));
+  }
+}
+
 TEST(WritePath, RewrittenChunkWithEqualBytesIsStoredTwiceAtMost) {
   SegmentEncoder encoder({}, {});
   std::vector<std::uint64_t> stored_bytes;
