@@ -23,7 +23,7 @@ COMPILER_LAUNCHERS = CMAKE_C_COMPILER_LAUNCHER=ccache CMAKE_CXX_COMPILER_LAUNCHE
 build_preset = cmake --preset $(1) -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) $(addprefix -D,$(COMPILER_LAUNCHERS)) && \
     nice cmake --build $(2) --parallel $(or $(4),$(JOBS)) --target $(3)
 # $(call run_ctest,BUILD_DIRECTORY)
-run_ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --parallel $(JOBS)
+run_ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --timeout 2400 --parallel $(JOBS)
 # $(call run_pytest,BUILD_DIRECTORY,PROCESS_COUNT)
 run_pytest = NUDGE_BUILD_DIR=$(CURDIR)/$(1) /usr/bin/python3 -m pytest --numprocesses $(2) --durations 10 -ra \
     --remove-passed-files

@@ -1,5 +1,8 @@
 #include "transport/testing/test_endpoint.h"
 
+#include <algorithm>
+#include <filesystem>
+
 namespace nudge {
 
 TestEndpoint::TestEndpoint(const TcpNetworkOptions& options)
@@ -58,6 +61,13 @@ std::optional<Address> TestEndpoint::find_address(NodeId peer) const {
   ++address_lookup_count;
   const auto entry = addresses.find(peer);
   return entry == addresses.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::ptrdiff_t count_open_sockets() {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+    std::error_code error;
+    return entry.is_socket(error);
+  });
 }
 
 }  // namespace nudge

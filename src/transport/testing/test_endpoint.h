@@ -67,4 +67,7 @@ class TestEndpoint final : private NetworkHandler {
   std::thread thread_;
 };
 
+/// Of this process. Other descriptors do not count, since UndefinedBehaviorSanitizer opens pipes at any time.
+[[nodiscard]] std::ptrdiff_t count_open_sockets();
+
 }  // namespace nudge
