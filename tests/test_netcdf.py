@@ -1,13 +1,16 @@
 """`export --format netcdf` and the xarray datasets of the Python package."""
 
 import itertools
+import os
+import subprocess
 
 import numpy as np
 import pytest
 import xarray
 
-from cluster_harness import BINARY_DIRECTORY, SMALL_WORKLOAD, run_nudge, run_program
+from cluster_harness import BINARY_DIRECTORY, SMALL_WORKLOAD, TIMEOUT_S, run_nudge, run_program
 import nudge
+from test_disk_space import create_mount_prefix
 
 PROGRAM = BINARY_DIRECTORY / "changing_application"
 OVERRIDES = {"is_extended": True, "root_patches": 3}
@@ -98,3 +101,32 @@ def test_a_refused_export_leaves_no_file(run_directory, tmp_path, options, messa
                        *itertools.chain(*arguments.items()), expected_code=1)
     assert message in result.stderr
     assert list(tmp_path.iterdir()) == []
+
+
+def run_export(prefix, path):
+    return subprocess.run([*prefix, PROGRAM, "reference", "--set=root_patches=40", "--steps=1", "--export-step=1",
+                           "--format=netcdf", "--output", path], capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+@pytest.mark.parametrize("name", ["results\\step.nc", "step.nc#mode=nczarr", "c:step.nc"])
+def test_the_library_does_not_interpret_the_output_path(tmp_path, name):
+    (tmp_path / "results").mkdir()
+    assert run_export([], tmp_path / name).returncode == 0
+    assert [path.name for path in tmp_path.rglob("*") if path.is_file()] == [name]
+    with xarray.open_dataset((tmp_path / name).rename(tmp_path / "step.nc")) as dataset:
+        assert dataset["density"].shape == (160, 160)
+
+
+@pytest.mark.parametrize("size_kib", [4, 8, 100, 200])
+def test_an_export_to_a_full_disk_names_the_cause(tmp_path, size_kib):
+    prefix = create_mount_prefix(tmp_path / "disk", f"-t tmpfs -o size={size_kib}k tmpfs")
+    result = run_export(prefix, tmp_path / "disk/step.nc")
+    assert result.returncode == 1 and "step.nc: No space left on device" in result.stderr
+
+
+def test_export_and_import_need_no_file_locks(tmp_path):
+    prefix = ["strace", "-f", "-o", os.devnull, "-e", "inject=flock:error=ENOLCK"]
+    result = run_export([*prefix, "env", "--unset=HDF5_USE_FILE_LOCKING"], tmp_path / "first.nc")
+    assert result.returncode == 0, result.stderr
+    subprocess.run([*prefix, PROGRAM, "reference", "--set=root_patches=40", "--steps=1",
+                    f"--set=import.path={tmp_path / 'first.nc'}"], check=True, capture_output=True)

@@ -90,3 +90,11 @@ def test_reference_refuses_outputs_before_it_computes(tmp_path, monkeypatch, opt
     result = run_program(PROGRAM, "reference", "--steps", 6, *options, expected_code=expected_code)
     assert message in result.stderr and result.stdout == ""
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("failure", ["exception", "abort", "exit", "bad_alloc"])
+def test_reference_writes_the_series_before_a_failed_step(tmp_path, monkeypatch, failure):
+    monkeypatch.setenv("NUDGE_TEST_FAILURE", failure)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    run_program("crashing_application", "reference", "--series", tmp_path / "series.csv", expected_code=1)
+    assert (tmp_path / "series.csv").read_text() == "step\n1\n2\n3\n"

@@ -125,7 +125,12 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
   print_application_warnings(workload);
 
   retain_freed_memory();
-  const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload);
+  SeriesTable series;
+  // The steps before a failure are the ones to inspect.
+  const auto write_series = [&, configuration = workload.application->get_configuration()] {
+    if (!options.series_path.empty()) write_text_file(options.series_path, series.format_csv(configuration));
+  };
+  const CrashReporter crash_reporter = create_local_crash_reporter(workload, &options.workload, write_series);
   const std::function<RunIdentity()> get_identity = [&, identity = std::optional<RunIdentity>()]() mutable {
     return identity ? *identity : identity.emplace(build_run_identity(*workload.application, workload.scale));
   };
@@ -133,15 +138,9 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
     export_step(options.get_target(Step{}), Step{}, get_identity,
                 std::bind_front(create_initial_records, std::cref(*workload.application)));
   }
-  SeriesTable series;
   const auto report_commit = [&](const CommitRecord& commit) {
     if (!options.series_path.empty()) series.add_commit(commit);
     if (!is_history_gap(commit)) print_step_line(commit.step, format_hex(commit.digest));
-  };
-  // The steps before a failure are the ones to inspect.
-  const auto write_series = [&] {
-    if (options.series_path.empty()) return;
-    write_text_file(options.series_path, series.format_csv(workload.application->get_configuration()));
   };
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
@@ -168,7 +167,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
                                   .needs_kept_records = options.exports_kept_steps,
                                   .on_step = on_step},
                                  source ? source->load_reference_start(report_commit) : ReferenceStart{});
-  } catch (const Error&) {
+  } catch (...) {
     write_series();
     throw;
   }

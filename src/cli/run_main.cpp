@@ -9,6 +9,7 @@
 #include "base/input_override_scope.h"
 #include "cli/commands.h"
 #include "graph/application_scope.h"
+#include "importing/netcdf_library.h"
 #include "nudge/main.h"
 #include "platform/fault_hooks.h"
 #include "platform/inherited_state.h"
@@ -18,6 +19,7 @@ namespace nudge {
 int run_main(int argc, char** argv, const ApplicationFactory& create_application) {
   normalize_inherited_state();
   limit_library_threads();
+  disable_hdf5_file_locks();
   const ExitGuard exit_guard;
   suspend_application_traps();
   const absl::Cleanup restore_traps = resume_application_traps;

@@ -2,9 +2,14 @@
 
 #include <dlfcn.h>
 
+#include <cstdlib>
+
 #include "base/check.h"
 
 namespace nudge {
+
+// nc_create has no parameter for it.
+void disable_hdf5_file_locks() { setenv("HDF5_USE_FILE_LOCKING", "FALSE", 0); }
 
 void* find_netcdf_function(const char* function_name) {
   constexpr const char* kLibraryName = "libnetcdf.so";
@@ -12,7 +17,7 @@ void* find_netcdf_function(const char* function_name) {
     void* const handle = dlopen(kLibraryName, RTLD_NOW | RTLD_LOCAL);
     if (handle != nullptr) return handle;
     throw_error(
-        "a NetCDF or HDF5 file needs the NetCDF library: {}. Install libnetcdf-dev, or add its directory to "
+        "a NetCDF-4 or HDF5 file needs the NetCDF library: {}. Install libnetcdf-dev, or add its directory to "
         "LD_LIBRARY_PATH",
         dlerror());
   }();

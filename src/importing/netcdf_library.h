@@ -3,6 +3,9 @@
 
 namespace nudge {
 
+/// Lets HDF5 work on file systems without locks, unless HDF5_USE_FILE_LOCKING is set. Call it before starting a thread.
+void disable_hdf5_file_locks();
+
 /// Throws Error if the library is not installed, or lacks the function.
 [[nodiscard]] void* find_netcdf_function(const char* function_name);
 

@@ -119,9 +119,9 @@ void OutputFile::commit() {
   if (!partial_path_.empty()) commit_output(partial_path_, path_);
 }
 
-const std::filesystem::path& OutputFile::get_partial_path() const {
+std::string OutputFile::get_descriptor_path() const {
   if (partial_path_.empty()) throw_error("cannot write {}: this format needs a regular file", path_.string());
-  return partial_path_;
+  return fmt::format("/proc/self/fd/{}", descriptor_);
 }
 
 void OutputFile::check_success(bool is_successful) const {

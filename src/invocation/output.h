@@ -33,8 +33,9 @@ class OutputFile {
   void write(std::string_view text);
   void write(const BufferChain& chain);
   void commit();
-  /// For a library that writes the file itself before commit. Throws Error if the path is not a regular file.
-  [[nodiscard]] const std::filesystem::path& get_partial_path() const;
+  /// For a library that writes the file itself before commit. The result has no part of the user's path, which the
+  /// library might interpret. Throws Error if the output is not a regular file.
+  [[nodiscard]] std::string get_descriptor_path() const;
 
  private:
   void write_pending_pieces();

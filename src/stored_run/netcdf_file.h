@@ -13,7 +13,8 @@ namespace nudge {
 /// Throws Error if the NetCDF library is not installed.
 void check_netcdf_library();
 
-/// The file appears only on commit. Variables hold doubles. All methods throw Error.
+/// The file appears only on commit. Variables hold doubles. All methods throw Error, after which only the
+/// destructor may be called.
 class NetcdfFile {
  public:
   /// In place of a variable, for an attribute of the file.
@@ -35,7 +36,8 @@ class NetcdfFile {
   void commit();
 
  private:
-  void check_status(int status) const;
+  template <typename... Arguments>
+  void call_library(const char* function_name, Arguments... arguments);
 
   std::filesystem::path path_;
   OutputFile output_;

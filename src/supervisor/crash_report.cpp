@@ -130,8 +130,9 @@ void CrashReport::append_text(const std::string& text, const std::filesystem::pa
   if (!directory.empty()) std::ofstream(directory / kCrashReportFileName) << text_;
 }
 
-CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options) {
-  return CrashReporter([&workload, options, has_reported = false](const CallFault& fault) mutable {
+CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options,
+                                          const std::function<void()>& before_exit) {
+  return CrashReporter([&workload, options, before_exit, has_reported = false](const CallFault& fault) mutable {
     if (std::exchange(has_reported, true) && !fault.is_fatal()) return;
     CrashReport report(fault, workload);
     report.publish_backtrace({});
@@ -139,6 +140,7 @@ CrashReporter create_local_crash_reporter(const Workload& workload, const Worklo
     report.publish_saved_task({});
     if (!fault.is_fatal()) return;
     print_to_stderr("error: {}\n", report.format_summary());
+    if (before_exit) before_exit();
     exit_immediately(static_cast<int>(ExitCode::kFailed));
   });
 }

@@ -39,8 +39,10 @@ class CrashReport {
 };
 
 /// For the commands that compute in one process. Reports the first exception, and exits with 1 after a fatal fault.
-/// Saves no task if `options` is null. The arguments must outlive the result.
-[[nodiscard]] CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options);
+/// Saves no task if `options` is null. The arguments must outlive the result. `before_exit` must not call application
+/// code.
+[[nodiscard]] CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options,
+                                                        const std::function<void()>& before_exit = {});
 
 /// For `run`: prints the report of one node in `cluster_directory`, if possible that of the call in `failure_reason`.
 void print_node_crash_report(const std::filesystem::path& cluster_directory, const std::string& failure_reason);
