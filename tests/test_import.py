@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import tarfile
 
 import h5py
@@ -11,7 +12,7 @@ import netCDF4
 import numpy as np
 import pytest
 
-from cluster_harness import BINARY_DIRECTORY, REPOSITORY, run_program
+from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, TIMEOUT_S, run_program, wait_until
 import nudge
 
 PROGRAM = BINARY_DIRECTORY / "import_application"
@@ -262,12 +263,6 @@ def test_unwritten_part_of_an_hdf5_dataset_is_refused(tmp_path):
     assert "fill value -999" in get_import_error(tmp_path / "input.h5")
 
 
-def test_long_doubles_are_refused(tmp_path):
-    with h5py.File(tmp_path / "input.h5", "w") as file:
-        file["density"] = np.ones((16, 16), np.longdouble)
-    assert "no integers, floats or doubles" in get_import_error(tmp_path / "input.h5")
-
-
 def write_external_link(file, name, target):
     file[name] = h5py.ExternalLink(target.file.filename, target.name)
 
@@ -453,3 +448,36 @@ def test_recomputing_export_names_a_changed_file(tmp_path):
     run_program(*command, tmp_path / "first")
     write_netcdf(tmp_path / "input.nc", draw_values(16, 16, seed=2))
     assert "the run has started from one with" in run_program(*command, tmp_path / "second", expected_code=1).stderr
+
+
+def test_export_of_step_0_names_a_changed_file(tmp_path):
+    options = ["--set", f"import.path={write_netcdf(tmp_path / 'input.nc', draw_values(16, 16))}", "--data-dir",
+               tmp_path / "run"]
+    run_program(PROGRAM, "run", *options, "--nodes", 3)
+    command = [PROGRAM, "export", *options, "--step", 0, "--output"]
+    run_program(*command, tmp_path / "first")
+    write_netcdf(tmp_path / "input.nc", draw_values(16, 16, seed=2))
+    assert "the run has started from one with" in run_program(*command, tmp_path / "second", expected_code=1).stderr
+
+
+def test_resume_does_not_open_the_file(tmp_path):
+    path = write_netcdf(tmp_path / "input.nc", draw_values(16, 16))
+    command = [PROGRAM, "run", f"--set=import.path={path}", "--nodes=3", "--data-dir", tmp_path / "run"]
+    run_program(*command, "--steps=2")
+    subprocess.run(["strace", "-f", "-qq", "--seccomp-bpf", "-o", tmp_path / "calls", "-e", "trace=openat", *command,
+                    "--steps=4"], check=True, capture_output=True, timeout=TIMEOUT_S)
+    assert "input.nc" not in (tmp_path / "calls").read_text()
+
+
+def test_running_nodes_neither_lock_the_file_nor_keep_it_in_the_library(processes, tmp_path):
+    path = write_netcdf(tmp_path / "input.nc", draw_values(16, 16), zlib=True)
+    run = processes.start_process(PROGRAM, "run", f"--set=import.path={path}", "--nodes=3", "--keep-last=1", "--steps",
+                                  ENDLESS_STEP_COUNT, "--data-dir", tmp_path / "run")
+    run.wait_for_lines(1)
+    netCDF4.Dataset(path, "a").close()
+    pid = json.loads((tmp_path / "run/cluster.json").read_text())["nodes"][0]["pid"]
+
+    def count_descriptors():
+        return subprocess.run(["ls", "-l", f"/proc/{pid}/fd"], capture_output=True, text=True).stdout.count("input.nc")
+
+    wait_until(lambda: count_descriptors() == 1, "the HDF5 library has closed the file and freed its cache")

@@ -3,6 +3,7 @@
 #include "consensus/run_origin.h"
 #include "invocation/output.h"
 #include "platform/process_tuning.h"
+#include "recovery/initial_data_check.h"
 #include "stored_run/step_recomputation.h"
 
 namespace nudge {
@@ -44,6 +45,8 @@ ExitCode execute_export(const ExportOptions& options, const ApplicationFactory& 
       throw_error("the run has no step 0, as it started from {}", describe_run_origin(origin));
     }
     workload = load_run_workload(cluster, options.workload, create_application, "step 0 is computed again, so it");
+    if (const auto error = find_initial_data_error(*workload->application, step, cluster.get_variables()))
+      throw_error("cannot compute step 0: {}", *error);
   } else if (options.may_recompute) {
     workload = load_run_workload(cluster, options.workload, create_application, "--recompute");
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "mesh/transfer.h"
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
@@ -18,10 +19,10 @@ class ArrayFile {
 
   /// Returns the number by which read_values knows the variable `name`.
   [[nodiscard]] virtual int open_variable(const std::string& name) = 0;
+  /// The same for the variable that `export` would write for a component of a persistent field, one of `fields`.
+  [[nodiscard]] virtual int open_exported_variable(std::span<const FieldSpec> fields, Field field, int component) = 0;
   /// Nothing if the file has no such value.
-  [[nodiscard]] virtual std::optional<double> read_scalar(const std::string& name) const = 0;
-  /// Throws Error if the file is truncated. It reads next to no values.
-  virtual void check_completeness() const = 0;
+  [[nodiscard]] virtual std::optional<double> read_scalar(const std::string& name) = 0;
   /// Identifies the file. See fingerprint_files.
   [[nodiscard]] virtual std::string compute_fingerprint() const = 0;
 
@@ -29,9 +30,13 @@ class ArrayFile {
   [[nodiscard]] virtual std::vector<Index> list_level_shapes() const = 0;
   /// True if `level` has one of `cells`.
   [[nodiscard]] virtual bool has_cells(std::size_t level, const Box& cells) const = 0;
+  /// One of the boxes of cells that `level` has. Empty if it has none.
+  [[nodiscard]] virtual Box get_first_box(std::size_t level) const = 0;
   /// Sets those of `cells` that `level` has, in one view per variable.
   virtual void read_values(std::size_t level, const Box& cells, std::span<const int> variables,
                            std::span<const OutputView> outputs) const = 0;
+  /// Frees what the calls have cached. A later call fills it again.
+  virtual void release_resources() const {}
 };
 
 /// What the mesh expects of a file.
@@ -42,7 +47,7 @@ struct ImportedDomain {
   Point upper{};
 };
 
-/// These throw Error if the file does not fit `domain`.
+/// These throw Error if the file is truncated, or does not fit `domain`.
 [[nodiscard]] std::unique_ptr<ArrayFile> open_plotfile(const std::filesystem::path& path, const ImportedDomain& domain);
 [[nodiscard]] std::unique_ptr<ArrayFile> open_netcdf_arrays(const std::filesystem::path& path,
                                                             const ImportedDomain& domain, const std::string& selection);

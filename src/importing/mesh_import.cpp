@@ -4,18 +4,61 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
+#include <chrono>
 #include <mutex>
 
 #include "base/check.h"
 #include "importing/array_file.h"
 #include "mesh/patch_stage.h"
-#include "mesh/plotfile_names.h"
+#include "mesh/plotfile.h"
 
 namespace nudge::mesh {
 namespace {
 
 /// The solvers add these. They start at zero.
 bool is_guess_field(const FieldSpec& field) { return field.name.starts_with("guess_correction_"); }
+
+/// Values of several variables on the same cells.
+struct ValueBuffer {
+  ValueBuffer(std::size_t variable_count, const Box& cells) : values(variable_count * cells.count_indices()) {
+    for (std::size_t slot = 0; slot < variable_count; ++slot)
+      views.push_back(make_view(&values[slot * cells.count_indices()], cells));
+  }
+
+  std::vector<double> values;
+  std::vector<OutputView> views;
+};
+
+Box refine_cells(Box cells, const Index& shifts) {
+  for (int axis = 0; axis < 3; ++axis) {
+    cells.lower[axis] <<= shifts[axis];
+    cells.upper[axis] <<= shifts[axis];
+  }
+  return cells;
+}
+
+/// Calls `function` with the value of each of `fine_cells`, and that of the coarse cell in which it lies.
+void visit_cell_pairs(std::span<const OutputView> fine, std::span<const OutputView> coarse, const Box& fine_cells,
+                      const Index& shifts, const auto& function) {
+  for (std::size_t slot = 0; slot < fine.size(); ++slot) {
+    fine_cells.for_each_index([&](const Index& cell) {
+      const Index coarse_cell{cell[0] >> shifts[0], cell[1] >> shifts[1], cell[2] >> shifts[2]};
+      function(*fine[slot].get_address(cell), *coarse[slot].get_address(coarse_cell));
+    });
+  }
+}
+
+void copy_to_fine_cells(std::span<const OutputView> coarse, std::span<const OutputView> fine, const Box& fine_cells,
+                        const Index& shifts) {
+  visit_cell_pairs(fine, coarse, fine_cells, shifts, [](double& target, double source) { target = source; });
+}
+
+void copy_to_coarse_cells(std::span<const OutputView> fine, std::span<const OutputView> coarse, const Box& fine_cells,
+                          const Index& shifts) {
+  visit_cell_pairs(fine, coarse, fine_cells, shifts, [](double source, double& target) { target = source; });
+}
 
 /// A file whose variables and levels are matched to those of a program.
 class MatchedFile {
@@ -28,18 +71,21 @@ class MatchedFile {
     if (is_plotfile && !options.selection.empty()) throw Error("a selection is only for NetCDF and HDF5 files");
     file_ =
         is_plotfile ? open_plotfile(options.path, domain) : open_netcdf_arrays(options.path, domain, options.selection);
-    file_->check_completeness();
     match_levels();
     match_fields(options.variables);
     match_scalars(options.variables);
+    check_first_repeated_cells();
     fingerprint_ = file_->compute_fingerprint();
+    release_resources();
   }
+
+  void release_resources() const { file_->release_resources(); }
 
   [[nodiscard]] const std::string& get_fingerprint() const { return fingerprint_; }
 
   [[nodiscard]] bool has_finer_cells(const PatchLocation& location) const {
     for (std::size_t index = 0; index < levels_.size(); ++index) {
-      if (levels_[index] > location.level && file_->has_cells(index, get_cells(location, levels_[index]))) return true;
+      if (levels_[index] > location.level && has_cells(index, get_cells(location, levels_[index]))) return true;
     }
     return false;
   }
@@ -55,7 +101,7 @@ class MatchedFile {
     }
     // A finer level replaces the values of a coarser one where it has cells.
     for (std::size_t index = 0; index < levels_.size() && levels_[index] <= location.level; ++index) {
-      if (levels_[index] == location.level) return file_->read_values(index, cells, variables_, outputs);
+      if (levels_[index] == location.level) return read_level(index, cells, outputs);
       repeat_coarse_values(index, location, outputs);
     }
   }
@@ -81,36 +127,65 @@ class MatchedFile {
     return cells;
   }
 
+  [[nodiscard]] bool has_cells(std::size_t index, const Box& cells) const {
+    return file_->has_cells(index, refine_cells(cells, repeat_shifts_[index]));
+  }
+
+  /// Sets those of `cells`, which are of the mesh, that the file's level `index` has.
+  void read_level(std::size_t index, const Box& cells, std::span<const OutputView> outputs) const {
+    const Index& shifts = repeat_shifts_[index];
+    if (shifts == Index{}) return file_->read_values(index, cells, variables_, outputs);
+    const Box file_cells = refine_cells(cells, shifts);
+    const ValueBuffer repeated(outputs.size(), file_cells);
+    copy_to_fine_cells(outputs, repeated.views, file_cells, shifts);
+    file_->read_values(index, file_cells, variables_, repeated.views);
+    copy_to_coarse_cells(repeated.views, outputs, file_cells, shifts);
+    visit_cell_pairs(repeated.views, outputs, file_cells, shifts, [&](double fine, double coarse) {
+      if (std::bit_cast<std::uint64_t>(fine) == std::bit_cast<std::uint64_t>(coarse)) return;
+      throw_error("its level {} has different values in one cell of the mesh, as refined_axes leaves an axis unrefined",
+                  index);
+    });
+  }
+
+  /// Refuses nearly every file whose cells are finer instead of repeated, before the run starts.
+  void check_first_repeated_cells() const {
+    for (std::size_t index = 0; index < levels_.size(); ++index) {
+      Box cells = file_->get_first_box(index);
+      if (repeat_shifts_[index] == Index{} || cells.is_empty()) continue;
+      for (int axis = 0; axis < 3; ++axis) {
+        cells.lower[axis] >>= repeat_shifts_[index][axis];
+        cells.upper[axis] = std::min(((cells.upper[axis] - 1) >> repeat_shifts_[index][axis]) + 1,
+                                     cells.lower[axis] + program_.topology.get_cell_box().upper[axis]);
+      }
+      read_level(index, cells, ValueBuffer(variables_.size(), cells).views);
+    }
+  }
+
   /// Gives each cell of the patch the value of the cell of the file's level `index` in which it lies, if there is one.
   void repeat_coarse_values(std::size_t index, const PatchLocation& location,
                             std::span<const OutputView> outputs) const {
     const Box cells = get_cells(location, location.level);
     const Box coarse_cells = get_cells(location, levels_[index]);
-    if (!file_->has_cells(index, coarse_cells)) return;
-    const Index& level_shifts = program_.topology.get_level_shifts();
-    const auto visit_cells = [&](const auto& function) {
-      cells.for_each_index([&](const Index& cell) {
-        Index coarse_cell = cell;
-        for (int axis = 0; axis < 3; ++axis)
-          coarse_cell[axis] >>= (location.level - levels_[index]) * level_shifts[axis];
-        function(cell, coarse_cell);
-      });
-    };
-    std::vector<double> values(outputs.size() * coarse_cells.count_indices());
-    std::vector<OutputView> coarse_views;
-    for (const OutputView& output : outputs) {
-      const OutputView& view = coarse_views.emplace_back(
-          make_view(&values[coarse_views.size() * coarse_cells.count_indices()], coarse_cells));
-      // For the cells that this level lacks. The values are those of coarser levels, so they are equal within a cell.
-      visit_cells(
-          [&](const Index& cell, const Index& coarse) { *view.get_address(coarse) = *output.get_address(cell); });
+    if (!has_cells(index, coarse_cells)) return;
+    Index shifts = program_.topology.get_level_shifts();
+    for (int& shift : shifts) shift *= location.level - levels_[index];
+    const ValueBuffer coarse(outputs.size(), coarse_cells);
+    // For the cells that this level lacks. The values are those of coarser levels, so they are equal within a cell.
+    copy_to_coarse_cells(outputs, coarse.views, cells, shifts);
+    read_level(index, coarse_cells, coarse.views);
+    copy_to_fine_cells(coarse.views, outputs, cells, shifts);
+  }
+
+  /// By axis, the base-2 logarithm of the number of cells of `shape` in one cell of `level`. Nothing unless `shape` is
+  /// that of the level, or of its export as a plotfile, which repeats the cells along an unrefined axis.
+  [[nodiscard]] std::optional<Index> find_repeat_shifts(const Index& shape, int level) const {
+    const Index level_shape = get_level_shape(level);
+    if (shape == level_shape) return Index{};
+    const Index shifts = get_repeat_shifts(program_.topology, level);
+    for (int axis = 0; axis < 3; ++axis) {
+      if (std::int64_t{level_shape[axis]} << shifts[axis] != shape[axis]) return std::nullopt;
     }
-    file_->read_values(index, coarse_cells, variables_, coarse_views);
-    for (std::size_t slot = 0; slot < outputs.size(); ++slot) {
-      visit_cells([&](const Index& cell, const Index& coarse) {
-        *outputs[slot].get_address(cell) = *coarse_views[slot].get_address(coarse);
-      });
-    }
+    return shifts;
   }
 
   void match_levels() {
@@ -118,32 +193,28 @@ class MatchedFile {
     const int max_level = program_.is_adaptive() ? program_.topology.get_options().max_level : 0;
     int level = 0;
     for (const Index& shape : file_->list_level_shapes()) {
-      while (level <= max_level && get_level_shape(level) != shape) ++level;
+      while (level <= max_level && !find_repeat_shifts(shape, level)) ++level;
       if (level > max_level) {
         throw_error(
             "its level {} has {} cells, as no level of the mesh has. The finest has {}: {}", levels_.size(),
             format_shape(shape, dimension_count), format_shape(get_level_shape(max_level), dimension_count),
             program_.criterion ? "check max_level and refined_axes" : "the program sets no refinement criterion");
       }
+      repeat_shifts_.push_back(find_repeat_shifts(shape, level).value());
       levels_.push_back(level++);
     }
   }
 
   void match_fields(const std::map<std::string, std::string>& variables) {
-    const std::vector<std::string> default_names = list_variable_names(program_.fields);
-    auto default_name = default_names.begin();
     for (const Field field : program_.persistent_fields) {
       const FieldSpec& spec = program_.fields[field.index];
-      std::vector<std::string> names(default_name, default_name + spec.component_count);
-      default_name += spec.component_count;
-      if (const auto entry = variables.find(spec.name); entry != variables.end()) {
-        if (entry->second.empty()) continue;
-        names = absl::StrSplit(entry->second, ',');
-      } else if (is_guess_field(spec)) {
-        continue;
-      }
       try {
-        open_components(field, names);
+        if (const auto entry = variables.find(spec.name); entry != variables.end()) {
+          if (!entry->second.empty()) open_components(field, absl::StrSplit(entry->second, ','));
+        } else if (!spec.face_axis && !is_guess_field(spec)) {
+          for (int component = 0; component < spec.component_count; ++component)
+            add_component(field, component, file_->open_exported_variable(program_.fields, field, component));
+        }
       } catch (const Error& error) {
         throw_error(
             "for the field '{0}', {1}. import.variables.{0} names the field's variables, and \"\" leaves it to the "
@@ -160,10 +231,13 @@ class MatchedFile {
       throw_error("{} variables are named, but it has {} components", names.size(), spec.component_count);
     for (int component = 0; component < spec.component_count; ++component) {
       const std::string name(absl::StripAsciiWhitespace(names[component]));
-      if (name.empty()) continue;
-      variables_.push_back(file_->open_variable(name));
-      components_.emplace_back(field, component);
+      if (!name.empty()) add_component(field, component, file_->open_variable(name));
     }
+  }
+
+  void add_component(Field field, int component, int variable) {
+    components_.emplace_back(field, component);
+    variables_.push_back(variable);
   }
 
   void match_scalars(const std::map<std::string, std::string>& variables) {
@@ -184,6 +258,7 @@ class MatchedFile {
   std::unique_ptr<ArrayFile> file_;
   std::string fingerprint_;
   std::vector<int> levels_;                        ///< By level of the file: that of the mesh.
+  std::vector<Index> repeat_shifts_;               ///< By level of the file. See find_repeat_shifts.
   std::vector<std::pair<Field, int>> components_;  ///< Those that are imported.
   std::vector<int> variables_;                     ///< Of the file, for each of `components_`.
   std::vector<std::pair<std::size_t, double>> scalars_;
@@ -216,9 +291,19 @@ class FileImport final : public InitialData {
   }
   void read_patch(PatchStage& stage, PatchEditor& patch) const override {
     use_file([&](const MatchedFile& file) { file.read_patch(stage, patch); });
+    last_read_time_ = Clock::now();
+  }
+  void release_idle_resources() const override {
+    // Some patches may begin their steps while others are still being read.
+    constexpr std::chrono::seconds kIdleTimeout{1};
+    Clock::time_point read_time = last_read_time_.load(std::memory_order_relaxed);
+    if (read_time == Clock::time_point{} || Clock::now() - read_time < kIdleTimeout) return;
+    if (last_read_time_.compare_exchange_strong(read_time, {})) use_file(std::mem_fn(&MatchedFile::release_resources));
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   template <typename Function>
   std::invoke_result_t<Function, const MatchedFile&> use_file(const Function& function) const try {
     std::unique_lock lock(mutex_);
@@ -233,6 +318,7 @@ class FileImport final : public InitialData {
   ImportOptions options_;
   mutable std::mutex mutex_;
   mutable std::optional<MatchedFile> file_;
+  mutable std::atomic<Clock::time_point> last_read_time_;  ///< Zero if nothing was read since the last release.
 };
 
 }  // namespace

@@ -1,62 +1,24 @@
-// The arrays of a NetCDF or HDF5 file as one level of cells: which indices are selected, and which axis each dimension
-// is.
+// The arrays of a NetCDF or HDF5 file as one level of cells.
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <map>
 #include <mutex>
 #include <numeric>
 #include <set>
 
 #include "base/check.h"
-#include "importing/array_file.h"
-#include "importing/netcdf_dataset.h"
-#include "importing/source_file.h"
+#include "importing/array_selection.h"
+#include "importing/netcdf_names.h"
+#include "importing/value_decoder.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// One index, or the indices from `first` to before `end`. A negative one counts from the end.
-struct IndexSelection {
-  std::int64_t first = 0;
-  std::optional<std::int64_t> end;
-  bool is_range = true;
-};
-
-std::map<std::string, IndexSelection> parse_selection(const std::string& text) {
-  std::map<std::string, IndexSelection> selections;
-  const std::vector<std::string> items = absl::StrSplit(text, ',', absl::SkipWhitespace());
-  for (const std::string& item : items) {
-    const std::vector<std::string> parts = absl::StrSplit(item, '=');
-    const std::vector<std::string> bounds = absl::StrSplit(parts.back(), ':');
-    IndexSelection selection{.is_range = bounds.size() > 1};
-    const auto is_omitted = [&](const std::string& bound) {
-      return selection.is_range && absl::StripAsciiWhitespace(bound).empty();
-    };
-    bool is_valid = parts.size() == 2 && bounds.size() <= 2;
-    is_valid &= is_omitted(bounds[0]) || absl::SimpleAtoi(bounds[0], &selection.first);
-    if (selection.is_range && !is_omitted(bounds[1])) is_valid &= absl::SimpleAtoi(bounds[1], &selection.end.emplace());
-    if (!is_valid || !selections.emplace(absl::StripAsciiWhitespace(parts[0]), selection).second)
-      throw_error("the selection has '{}', expected DIMENSION=INDEX or DIMENSION=FIRST:END, once for each dimension",
-                  item);
-  }
-  return selections;
-}
-
-/// The selected part of a variable.
-struct SelectedArray {
-  std::string path;
-  std::vector<std::size_t> start;
-  std::vector<std::size_t> shape;
-  std::vector<std::size_t> axis_dimensions;  ///< By axis of the mesh: the index of its dimension.
-};
-
-/// The library takes nearly as long for 8^3 cells as for 32^3, so small patches are read in groups. The cache then has
+/// A read takes nearly as long for 8^3 cells as for 32^3, so small patches are read in groups. The cache then has
 /// at most 4 MiB.
 constexpr double kMaxBlockCellCount = 1 << 15;
 constexpr std::size_t kMaxCachedBlockCount = 16;
@@ -68,70 +30,84 @@ struct ValueBlock {
   std::vector<double> values;
 };
 
+struct DecodedArray {
+  SelectedArray selection;
+  ValueDecoder decoder;
+};
+
+std::unique_ptr<VariableFile> open_variable_file(const SourceFile& source) {
+  for (const auto open_file : {open_classic_netcdf_file, open_hdf5_file}) {
+    if (std::unique_ptr<VariableFile> file = open_file(source)) return file;
+  }
+  throw Error(source.get_size_bytes() == 0 ? "it is empty" : "it is neither a NetCDF nor an HDF5 file");
+}
+
+template <typename Names>
+std::string format_first_names(const Names& names) {
+  constexpr std::ptrdiff_t kMaxNameCount = 200;
+  const std::ptrdiff_t count = std::min(std::ssize(names), kMaxNameCount);
+  if (count == 0) return "none";
+  return fmt::format("{}{}", fmt::join(names.begin(), std::next(names.begin(), count), ", "),
+                     count < std::ssize(names) ? fmt::format(" and {} more", std::ssize(names) - count) : "");
+}
+
 class NetcdfArrays final : public ArrayFile {
  public:
   NetcdfArrays(const std::filesystem::path& path, const ImportedDomain& domain, const std::string& selection)
-      : file_(path), dataset_(path), domain_(domain), selections_(parse_selection(selection)) {
-    std::set<std::string> names;
-    for (const std::string& variable_path : dataset_.list_variables()) {
-      const NetcdfVariable variable = dataset_.find_variable(variable_path).value();
-      for (const NetcdfDimension& dimension : variable.dimensions) names.insert(dimension.name);
-    }
-    for (const auto& [name, indices] : selections_) {
-      if (!names.contains(name))
-        throw_error("the selection names the dimension '{}', but it has only {}", name, fmt::join(names, ", "));
-    }
-  }
+      : source_(path), file_(open_variable_file(source_)), domain_(domain), selections_(parse_selection(selection)) {}
 
   [[nodiscard]] int open_variable(const std::string& name) override {
-    std::map<std::string, IndexSelection> selections = selections_;
-    std::optional<NetcdfVariable> variable = dataset_.find_variable(name);
+    if (std::optional<StoredVariable> variable = file_->find_variable(name))
+      return add_array(std::move(*variable), selections_);
     // As `export` writes a field of several components.
     const std::string field_name = name.substr(0, name.rfind('_'));
-    if (IndexSelection component{.is_range = false};
-        !variable && field_name != name && absl::SimpleAtoi(name.substr(field_name.size() + 1), &component.first)) {
-      variable = dataset_.find_variable(field_name);
-      selections[field_name + "_component"] = component;
-      if (variable && std::ranges::count(variable->dimensions, field_name + "_component", &NetcdfDimension::name) == 0)
-        variable.reset();
+    if (int component = 0; field_name != name && absl::SimpleAtoi(name.substr(field_name.size() + 1), &component)) {
+      if (const std::optional<int> index = open_component({field_name, field_name + "_component"}, component))
+        return *index;
     }
-    if (!variable) {
-      const std::vector<std::string> names = dataset_.list_variables();
-      if (names.empty()) throw_error("it has no variable '{}', nor any other that the NetCDF library can read", name);
-      throw_error("it has no variable '{}', only {}", name, fmt::join(names, ", "));
-    }
-    dataset_.check_storage(variable->path);
-    SelectedArray array = select_indices(*variable, selections);
-    assign_axes(*variable, array);
-    for (const std::size_t index : array.axis_dimensions) {
-      if (!dataset_.has_descending_coordinate(array.path, variable->dimensions[index])) continue;
-      throw_error("the coordinate '{}' decreases, so '{}' would be mirrored. Reverse that dimension in the file",
-                  variable->dimensions[index].name, array.path);
-    }
-    arrays_.push_back(std::move(array));
-    return static_cast<int>(arrays_.size()) - 1;
+    const std::vector<std::string> paths = file_->list_variable_paths();
+    if (paths.empty()) throw_error("it has no variable '{}', nor any other", name);
+    throw_error("it has no variable '{}', only {}", name, format_first_names(paths));
   }
 
-  [[nodiscard]] std::optional<double> read_scalar(const std::string& name) const override {
-    const std::optional<NetcdfVariable> variable = dataset_.find_variable(name);
+  [[nodiscard]] int open_exported_variable(std::span<const FieldSpec> fields, Field field, int component) override {
+    const FieldSpec& spec = fields[field.index];
+    NetcdfFieldNames names = NetcdfNames(domain_.dimension_count, fields).get_field_names(field.index);
+    // A file of another program has no reason to avoid the names that are taken in an export.
+    if (!file_->find_variable(names.variable))
+      names.variable = find_normalized_path(spec.name).value_or(convert_to_netcdf_name(spec.name));
+    if (spec.component_count == 1) return open_variable(names.variable);
+    if (const std::optional<int> index = open_component(names, component)) return *index;
+    return open_variable(fmt::format("{}_{}", convert_to_netcdf_name(spec.name), component));
+  }
+
+  [[nodiscard]] std::optional<double> read_scalar(const std::string& name) override {
+    std::optional<StoredVariable> variable = file_->find_variable(name);
     if (!variable) return std::nullopt;
-    dataset_.check_storage(name);
-    const SelectedArray array = select_indices(*variable, selections_);
-    if (std::ranges::count(array.shape, 1) != std::ssize(array.shape))
-      throw_error("a scalar needs one value, but '{}' has {}", name, describe_dimensions(*variable, array));
+    // A label does not mark the dataset of its name as a scale.
+    if (const auto entry = first_uses_.find(variable->path);
+        entry != first_uses_.end() && variable->dimensions.size() == 1) {
+      variable->dimensions.front().names = entry->second.dimension.names;
+      variable->dimensions.front().coordinate_path = variable->path;
+    }
+    const DecodedArray array = select_array(std::move(*variable), selections_);
+    const std::vector<std::size_t>& shape = array.selection.shape;
+    if (std::ranges::count(shape, 1) != std::ssize(shape))
+      throw_error("a scalar needs one value, but '{}' has {}", name, describe_dimensions(*file_, array.selection));
+    check_equal_indices(array.selection);
     double value = 0;
-    dataset_.read_values(name, array.start, array.shape, {&value, 1});
+    read_decoded_values(array, array.selection.start, shape, {&value, 1});
+    if (std::isnan(value)) throw_error("the variable '{}' is NaN, which stands for missing data", name);
     return value;
   }
 
-  void check_completeness() const override { file_.check_size(dataset_.compute_min_size_bytes()); }
-
   [[nodiscard]] std::string compute_fingerprint() const override {
-    return fingerprint_files({{file_.get_path(), file_.get_version()}});
+    return fingerprint_files({{source_.get_path(), source_.get_version()}});
   }
 
   [[nodiscard]] std::vector<Index> list_level_shapes() const override { return {domain_.root_shape}; }
   [[nodiscard]] bool has_cells(std::size_t /*level*/, const Box& /*cells*/) const override { return true; }
+  [[nodiscard]] Box get_first_box(std::size_t /*level*/) const override { return {{}, domain_.root_shape}; }
 
   void read_values(std::size_t /*level*/, const Box& cells, std::span<const int> variables,
                    std::span<const OutputView> outputs) const override {
@@ -143,10 +119,148 @@ class NetcdfArrays final : public ArrayFile {
         *outputs[slot].get_address(cell) = block->values[index];
       });
     }
-    check_file_version(file_.get_path(), file_.get_version());
+    check_file_version(source_.get_path(), source_.get_version());
+  }
+
+  void release_resources() const override {
+    const std::lock_guard lock(cache_mutex_);
+    cached_blocks_.clear();
+    file_->release_resources();
   }
 
  private:
+  /// The first variable that has a dimension, and its first selected index there.
+  struct DimensionUse {
+    StoredDimension dimension;
+    std::string variable_path;
+    std::size_t start = 0;
+  };
+
+  /// The NetCDF library composes the characters of a name as Unicode's NFC does, and leaves its long_name unchanged.
+  [[nodiscard]] std::optional<std::string> find_normalized_path(const std::string& field_name) const {
+    if (std::ranges::all_of(field_name, absl::ascii_isascii)) return std::nullopt;
+    for (const std::string& path : file_->list_variable_paths()) {
+      StoredVariable variable = file_->find_variable(path).value_or(StoredVariable{});
+      if (variable.attributes["long_name"].texts == std::vector{field_name}) return path;
+    }
+    return std::nullopt;
+  }
+
+  /// Nothing unless the variable exists, and has that dimension.
+  [[nodiscard]] std::optional<int> open_component(const NetcdfFieldNames& names, int component) {
+    std::optional<StoredVariable> variable = file_->find_variable(names.variable);
+    if (!variable) return std::nullopt;
+    for (const std::string& name : {names.component_dimension, names.variable + "_component"}) {
+      const auto dimension = std::ranges::find_if(
+          variable->dimensions, [&](const StoredDimension& candidate) { return has_dimension_name(candidate, name); });
+      if (dimension == variable->dimensions.end()) continue;
+      dimension->coordinate_path.clear();  // Each component has another index.
+      IndexSelections selections = selections_;
+      selections[name] = {.first = component, .is_range = false};
+      return add_array(std::move(*variable), selections);
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] int add_array(StoredVariable variable, const IndexSelections& selections) {
+    DecodedArray array = select_array(std::move(variable), selections);
+    assign_axes(*file_, domain_, array.selection);
+    check_equal_indices(array.selection);
+    for (const std::optional<std::size_t>& index : array.selection.axis_dimensions) {
+      if (!index) continue;
+      const StoredDimension& dimension = array.selection.variable.dimensions[*index];
+      if (!has_descending_coordinate(dimension)) continue;
+      throw_error("the coordinate '{}' decreases, so '{}' would be mirrored. Reverse that dimension in the file",
+                  dimension.coordinate_path, array.selection.variable.path);
+    }
+    arrays_.push_back(std::move(array));
+    return static_cast<int>(arrays_.size()) - 1;
+  }
+
+  [[nodiscard]] DecodedArray select_array(StoredVariable variable, const IndexSelections& selections) {
+    if (!variable.storage_error.empty()) throw_error("'/{}' {}", variable.path, variable.storage_error);
+    check_selected_names(variable);
+    std::optional<ValueDecoder> decoder;
+    try {
+      decoder.emplace(variable);
+    } catch (const Error& error) {
+      throw_error("cannot read the variable '{}': {}", variable.path, error.what());
+    }
+    return {select_indices(*file_, std::move(variable), selections), std::move(*decoder)};
+  }
+
+  void add_known_names(const StoredVariable& variable) {
+    for (const StoredDimension& dimension : variable.dimensions)
+      known_names_.insert(dimension.names.begin(), dimension.names.end());
+  }
+
+  /// Throws Error if the selection names a dimension that no variable has. Looks at the others only if it has to.
+  void check_selected_names(const StoredVariable& variable) {
+    const auto find_unknown_name = [&] {
+      return std::ranges::find_if(selections_, [&](const auto& entry) { return !known_names_.contains(entry.first); });
+    };
+    add_known_names(variable);
+    if (find_unknown_name() == selections_.end()) return;
+    for (const std::string& path : file_->list_variable_paths()) {
+      const StoredVariable other = file_->find_variable(path).value_or(StoredVariable{});
+      add_known_names(other);
+      std::ranges::copy(file_->list_dimension_names(other), std::inserter(known_names_, known_names_.end()));
+      if (find_unknown_name() == selections_.end()) return;
+    }
+    throw_error("the selection names the dimension '{}', but its dimensions are: {}", find_unknown_name()->first,
+                format_first_names(known_names_));
+  }
+
+  /// In HDF5 each variable has its own length along a shared dimension, so their last records may be of different
+  /// times.
+  void check_equal_indices(const SelectedArray& array) {
+    for (std::size_t index = 0; index < array.start.size(); ++index) {
+      const StoredDimension& dimension = array.variable.dimensions[index];
+      if (dimension.coordinate_path.empty()) continue;
+      const DimensionUse use{dimension, array.variable.path, array.start[index]};
+      const DimensionUse& first_use = first_uses_.try_emplace(dimension.coordinate_path, use).first->second;
+      if (first_use.start == use.start) continue;
+      throw_error(
+          "'{}' has {} indices of the dimension '{}', and '{}' has {}, so their ends differ. Give an index from the "
+          "start in import.selection",
+          first_use.variable_path, first_use.dimension.length, dimension.names.front(), use.variable_path,
+          dimension.length);
+    }
+  }
+
+  [[nodiscard]] bool has_descending_coordinate(const StoredDimension& dimension) const {
+    const std::optional<StoredVariable> variable = file_->find_variable(dimension.coordinate_path);
+    // Labels have no direction.
+    if (!variable || !variable->type || !variable->storage_error.empty() || variable->dimensions.size() != 1)
+      return false;
+    // A variable of the dimension's name that has another dimension is no coordinate.
+    const StoredDimension& own_dimension = variable->dimensions.front();
+    if (!own_dimension.names.empty() && own_dimension.coordinate_path != dimension.coordinate_path) return false;
+    // The range of a coordinate is often given in another form, and does not change its direction.
+    StoredVariable unbounded = *variable;
+    std::erase_if(unbounded.attributes, [](const auto& entry) {
+      return entry.first != "scale_factor" && entry.first != "_Unsigned" && entry.first != "_FillValue";
+    });
+    const ValueDecoder decoder(unbounded);
+    std::vector<double> stored_values(own_dimension.length);
+    file_->read_stored_values(*variable, std::array{std::size_t{0}}, std::array{stored_values.size()}, stored_values);
+    std::vector<double> values;
+    for (const double stored_value : stored_values) {
+      if (const std::optional<double> value = decoder.decode_value(stored_value); value && !std::isnan(*value))
+        values.push_back(*value);
+    }
+    return !values.empty() && values.front() > values.back() && std::ranges::is_sorted(values, std::greater());
+  }
+
+  void read_decoded_values(const DecodedArray& array, std::span<const std::size_t> start,
+                           std::span<const std::size_t> shape, std::span<double> values) const try {
+    file_->read_stored_values(array.selection.variable, start, shape, values);
+    array.decoder.decode_values(values);
+  } catch (const Error& error) {
+    check_file_version(source_.get_path(), source_.get_version());
+    throw_error("cannot read the variable '{}': {}", array.selection.variable.path, error.what());
+  }
+
   /// The aligned group of patches that is read together with the patch of `cells`.
   [[nodiscard]] Box find_block_cells(const Box& cells) const {
     int factor = 1;
@@ -166,86 +280,36 @@ class NetcdfArrays final : public ArrayFile {
       if (block->variable == variable && block->cells == cells) return block;
     }
     const auto block = std::make_shared<ValueBlock>(ValueBlock{variable, cells});
-    SelectedArray array = arrays_[variable];
-    for (int axis = 0; const std::size_t dimension : array.axis_dimensions) {
-      array.start[dimension] += cells.lower[axis];
-      array.shape[dimension] = cells.get_extent(axis++);
+    const SelectedArray& array = arrays_[variable].selection;
+    std::vector<std::size_t> start = array.start;
+    std::vector<std::size_t> shape = array.shape;
+    for (int axis = 0; axis < 3; ++axis) {
+      if (const std::optional<std::size_t> dimension = array.axis_dimensions[axis]) {
+        start[*dimension] += cells.lower[axis];
+        shape[*dimension] = cells.get_extent(axis);
+      }
     }
-    for (int axis = 0; const std::size_t dimension : array.axis_dimensions) {
-      const auto faster_lengths = std::span(array.shape).subspan(dimension + 1);
-      block->strides[axis++] =
-          std::reduce(faster_lengths.begin(), faster_lengths.end(), std::size_t{1}, std::multiplies());
+    for (int axis = 0; axis < 3; ++axis) {
+      if (const std::optional<std::size_t> dimension = array.axis_dimensions[axis]) {
+        const auto faster_lengths = std::span(shape).subspan(*dimension + 1);
+        block->strides[axis] =
+            std::reduce(faster_lengths.begin(), faster_lengths.end(), std::size_t{1}, std::multiplies());
+      }
     }
     block->values.resize(cells.count_indices());
-    dataset_.read_values(array.path, array.start, array.shape, block->values);
+    read_decoded_values(arrays_[variable], start, shape, block->values);
     if (block->values.size() > kMaxBlockCellCount) return block;
     if (cached_blocks_.size() == kMaxCachedBlockCount) cached_blocks_.pop_back();
     return cached_blocks_.emplace_front(block);
   }
 
-  [[nodiscard]] static SelectedArray select_indices(const NetcdfVariable& variable,
-                                                    const std::map<std::string, IndexSelection>& selections) {
-    SelectedArray array{variable.path};
-    for (const auto& [name, length] : variable.dimensions) {
-      const auto match = selections.find(name);
-      const bool is_time = name == "t" || name == "time";
-      const IndexSelection selection = match != selections.end() ? match->second
-                                       : is_time                 ? IndexSelection{.first = -1, .is_range = false}
-                                                                 : IndexSelection{};
-      const auto count = static_cast<std::int64_t>(length);
-      const auto resolve_index = [count](std::int64_t index) { return index < 0 ? index + count : index; };
-      const std::int64_t first = resolve_index(selection.first);
-      const std::int64_t end =
-          selection.is_range ? resolve_index(selection.end.value_or(count)) : std::min(first, count) + 1;
-      if (first < 0 || first >= end || end > count) {
-        throw_error("the selection is empty or outside the dimension '{}' of '{}', which has {} indices", name,
-                    variable.path, length);
-      }
-      array.start.push_back(first);
-      array.shape.push_back(end - first);
-    }
-    return array;
-  }
-
-  [[nodiscard]] static std::string describe_dimensions(const NetcdfVariable& variable, const SelectedArray& array) {
-    std::vector<std::string> items;
-    items.reserve(array.shape.size());
-    for (std::size_t index = 0; index < array.shape.size(); ++index)
-      items.push_back(fmt::format("{}: {}", variable.dimensions[index].name, array.shape[index]));
-    return fmt::format("the selected dimensions ({})", fmt::join(items, ", "));
-  }
-
-  /// Dimensions with one index are no axes. The others are in the order of their names if those are x, y and z, and
-  /// otherwise the fastest is axis 0.
-  void assign_axes(const NetcdfVariable& variable, SelectedArray& array) const {
-    std::vector<std::size_t>& dimensions = array.axis_dimensions;
-    for (std::size_t index = array.shape.size(); index-- > 0;) {
-      if (array.shape[index] > 1) dimensions.push_back(index);
-    }
-    const auto get_name = [&](std::size_t index) { return absl::AsciiStrToLower(variable.dimensions[index].name); };
-    const auto has_axis_name = [&](std::size_t index) {
-      return get_name(index) == "x" || get_name(index) == "y" || get_name(index) == "z";
-    };
-    if (std::ranges::all_of(dimensions, has_axis_name)) std::ranges::stable_sort(dimensions, {}, get_name);
-    const auto has_length = [&](std::size_t index, int length) { return std::cmp_equal(array.shape[index], length); };
-    if (std::ranges::equal(dimensions, std::span(domain_.root_shape).first(domain_.dimension_count), has_length))
-      return;
-    std::vector<std::size_t> lengths;
-    std::ranges::transform(dimensions, std::back_inserter(lengths),
-                           [&](std::size_t index) { return array.shape[index]; });
-    throw_error(
-        "'{}' has {}, which give {} cells, and the root patches have {}. Change the mesh, or omit indices with "
-        "import.selection",
-        variable.path, describe_dimensions(variable, array),
-        lengths.empty() ? "no" : fmt::to_string(fmt::join(lengths, " x ")),
-        format_shape(domain_.root_shape, domain_.dimension_count));
-  }
-
-  SourceFile file_;
-  NetcdfDataset dataset_;
+  SourceFile source_;
+  std::unique_ptr<VariableFile> file_;
   ImportedDomain domain_;
-  std::map<std::string, IndexSelection> selections_;
-  std::vector<SelectedArray> arrays_;
+  IndexSelections selections_;
+  std::set<std::string> known_names_;               ///< Of dimensions.
+  std::map<std::string, DimensionUse> first_uses_;  ///< By StoredDimension::coordinate_path.
+  std::vector<DecodedArray> arrays_;
   mutable std::mutex cache_mutex_;
   mutable std::deque<std::shared_ptr<const ValueBlock>> cached_blocks_;  ///< Newest first.
 };

@@ -113,7 +113,7 @@ PlotfileHeader parse_plotfile_header(const std::filesystem::path& path, std::str
   HeaderReader reader(path, text);
   PlotfileHeader header;
   reader.read_line();  // Each code has its own version text.
-  for (int count = reader.read_integer(1, kMaxVariableCount); count > 0; --count)
+  for (int count = reader.read_integer(0, kMaxVariableCount); count > 0; --count)
     header.variable_names.push_back(reader.read_line());
   const int dimension_count = header.dimension_count = reader.read_integer(1, 3);
   header.time = reader.read_point(1)[0];

@@ -11,6 +11,7 @@
 #include "importing/array_file.h"
 #include "importing/plotfile_headers.h"
 #include "importing/source_file.h"
+#include "mesh/plotfile_names.h"
 
 namespace nudge::mesh {
 namespace {
@@ -94,6 +95,7 @@ class PlotfileReader final : public ArrayFile {
     check_domain(domain);
     hashes_ = hash_text(text);
     for (std::size_t level = 0; level < header_.domains.size(); ++level) add_level(level);
+    check_completeness();
   }
 
   [[nodiscard]] int open_variable(const std::string& name) override {
@@ -102,20 +104,15 @@ class PlotfileReader final : public ArrayFile {
     throw_error("it has no variable '{}', only {}", name, fmt::join(header_.variable_names, ", "));
   }
 
-  [[nodiscard]] std::optional<double> read_scalar(const std::string& name) const override {
-    return name == "time" ? std::optional(header_.time) : std::nullopt;
+  [[nodiscard]] int open_exported_variable(std::span<const FieldSpec> fields, Field field, int component) override {
+    int index = component;
+    for (const FieldSpec& spec : fields.first(field.index))
+      index += spec.lifetime == Lifetime::kPersistent ? spec.component_count : 0;
+    return open_variable(list_variable_names(fields)[index]);
   }
 
-  void check_completeness() const override {
-    for (std::size_t level = 0; level < levels_.size(); ++level) {
-      std::map<std::string_view, const PlotfileGrid*> last_grids;
-      for (const PlotfileGrid& grid : levels_[level].header.grids) {
-        const PlotfileGrid*& last_grid = last_grids[grid.file_name];
-        if (last_grid == nullptr || grid.offset > last_grid->offset) last_grid = &grid;
-      }
-      for (const auto& [name, grid] : last_grids)
-        std::ignore = read_layout(level, *grid, SourceFile(get_data_path(level, *grid)));
-    }
+  [[nodiscard]] std::optional<double> read_scalar(const std::string& name) override {
+    return name == "time" ? std::optional(header_.time) : std::nullopt;
   }
 
   [[nodiscard]] std::string compute_fingerprint() const override {
@@ -131,6 +128,11 @@ class PlotfileReader final : public ArrayFile {
 
   [[nodiscard]] bool has_cells(std::size_t level, const Box& cells) const override {
     return !levels_[level].index.find_grids(cells).empty();
+  }
+
+  [[nodiscard]] Box get_first_box(std::size_t level) const override {
+    const std::vector<PlotfileGrid>& grids = levels_[level].header.grids;
+    return grids.empty() ? Box{} : translate_box(grids.front().cells, header_.domains[level].lower, -1);
   }
 
   void read_values(std::size_t level, const Box& cells, std::span<const int> variables,
@@ -154,11 +156,30 @@ class PlotfileReader final : public ArrayFile {
                   format_shape(domain.root_shape, domain.dimension_count));
     }
     for (int axis = 0; axis < domain.dimension_count; ++axis) {
-      const double error =
-          std::abs(header_.lower[axis] - domain.lower[axis]) + std::abs(header_.upper[axis] - domain.upper[axis]);
-      if (error <= kTolerance * (domain.upper[axis] - domain.lower[axis])) continue;
+      const auto has_bounds = [&](double lower, double upper) {
+        return std::abs(header_.lower[axis] - lower) + std::abs(header_.upper[axis] - upper) <=
+               kTolerance * (upper - lower);
+      };
+      // A single-precision build of AMReX has rounded the bounds of its input.
+      if (has_bounds(domain.lower[axis], domain.upper[axis]) ||
+          has_bounds(static_cast<float>(domain.lower[axis]), static_cast<float>(domain.upper[axis]))) {
+        continue;
+      }
       throw_error("its domain spans {} to {} along axis {}, and that of the mesh {} to {}", header_.lower[axis],
                   header_.upper[axis], axis, domain.lower[axis], domain.upper[axis]);
+    }
+  }
+
+  /// Throws Error if a data file is truncated. It reads next to no values.
+  void check_completeness() const {
+    for (std::size_t level = 0; level < levels_.size(); ++level) {
+      std::map<std::string_view, const PlotfileGrid*> last_grids;
+      for (const PlotfileGrid& grid : levels_[level].header.grids) {
+        const PlotfileGrid*& last_grid = last_grids[grid.file_name];
+        if (last_grid == nullptr || grid.offset > last_grid->offset) last_grid = &grid;
+      }
+      for (const auto& [name, grid] : last_grids)
+        std::ignore = read_layout(level, *grid, SourceFile(get_data_path(level, *grid)));
     }
   }
 

@@ -1,6 +1,7 @@
 #include "importing/source_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -23,6 +24,12 @@ SourceFile::SourceFile(std::filesystem::path path)
 }
 
 SourceFile::~SourceFile() { close(descriptor_); }
+
+bool SourceFile::has_exclusive_lock() const {
+  if (flock(descriptor_, LOCK_SH | LOCK_NB) != 0) return errno == EWOULDBLOCK;
+  flock(descriptor_, LOCK_UN);
+  return false;
+}
 
 void SourceFile::check_size(std::uint64_t end_offset) const {
   if (end_offset <= get_size_bytes()) return;

@@ -31,6 +31,8 @@ class SourceFile {
   [[nodiscard]] const FileVersion& get_version() const { return version_; }
   /// Unlike the modification time, no program can set it, and a copy does not inherit it.
   [[nodiscard]] std::int64_t get_change_time_ns() const { return change_time_ns_; }
+  /// True if another open file holds an exclusive flock on it, as the HDF5 library does for a writer.
+  [[nodiscard]] bool has_exclusive_lock() const;
   /// Throws Error if the file ends before `end_offset`.
   void check_size(std::uint64_t end_offset) const;
   void read_bytes(std::uint64_t offset, MutableBytes bytes) const;

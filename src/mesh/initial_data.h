@@ -26,6 +26,8 @@ class InitialData {
   [[nodiscard]] virtual bool has_finer_cells(const PatchLocation& location) const = 0;
   /// Replaces values that the initializer has set.
   virtual void read_patch(PatchStage& stage, PatchEditor& patch) const = 0;
+  /// Frees the caches of read_patch if it was not called for a while. Cheap enough to call in every stage.
+  virtual void release_idle_resources() const = 0;
 };
 
 }  // namespace nudge::mesh

@@ -55,6 +55,7 @@ void SimulationBase::initialize_patch(PatchEditor& patch) const {
 
 void SimulationBase::build_stage(const StageInfo& info, StageBuilder& builder) const {
   const PatchStage stage(get_compiled_program(), info);
+  if (stage.program.initial_data && !stage.is_setup_step()) stage.program.initial_data->release_idle_resources();
   const Operation& operation = stage.get_operation();
   // Only the first operation of a step can have a stage without having tasks.
   if (!operation.has_tasks(stage)) return operation.Operation::declare_tasks(stage, builder);

@@ -32,15 +32,6 @@ void check_level_fits_format(const Topology& topology, int level) {
   }
 }
 
-/// By axis, the base-2 logarithm of the number of plotfile cells in one cell of `level`.
-Index get_repeat_shifts(const Topology& topology, int level) {
-  Index shifts{};
-  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
-    if (!topology.get_options().refined_axes[axis]) shifts[axis] = level;
-  }
-  return shifts;
-}
-
 void write_repeated_cells(std::ofstream& file, std::span<const double> values, const Box& cells, const Index& shifts) {
   const auto write_values = [&](std::span<const double> part) {
     file.write(reinterpret_cast<const char*>(part.data()), static_cast<std::streamsize>(part.size_bytes()));
@@ -61,6 +52,14 @@ void write_repeated_cells(std::ofstream& file, std::span<const double> values, c
 std::string get_data_file_name(int file_index) { return fmt::format("Cell_D_{:05}", file_index); }
 
 }  // namespace
+
+Index get_repeat_shifts(const Topology& topology, int level) {
+  Index shifts{};
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    if (!topology.get_options().refined_axes[axis]) shifts[axis] = level;
+  }
+  return shifts;
+}
 
 PlotfileWriter::PlotfileWriter(const Configuration& configuration, Step step, std::filesystem::path directory,
                                std::streamoff data_file_bytes)

@@ -13,6 +13,9 @@
 
 namespace nudge::mesh {
 
+/// By axis, the base-2 logarithm of the number of plotfile cells in one cell of `level`.
+[[nodiscard]] Index get_repeat_shifts(const Topology& topology, int level);
+
 /// The format needs data under the finer levels too, so every refined patch is written as the restriction of its
 /// children. Face fields are averaged to cell centres. Memory is one patch per level, and the list of boxes.
 /// Readers need one refinement ratio for all axes, so level l repeats each cell 2^l times along an unrefined axis.

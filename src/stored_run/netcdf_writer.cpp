@@ -1,19 +1,14 @@
 #include "stored_run/netcdf_writer.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "mesh/plotfile_names.h"
 
 namespace nudge {
 namespace {
 
-constexpr std::array kNetcdfAxisNames{"x", "y", "z"};
 /// A box at a level that is too fine would fill the disk before it fails.
 constexpr double kMaxNetcdfCellCount = 0x1p40;
-/// The library's limit is 256 bytes. A name may get a suffix, and invalid UTF-8 triples its size.
-constexpr std::size_t kMaxNetcdfNameBytes = 80;
 
 }  // namespace
 
@@ -34,20 +29,12 @@ NetcdfWriter::NetcdfWriter(const mesh::Configuration& configuration, Step step, 
   add_variables();
 }
 
-std::string NetcdfWriter::reserve_name(const std::string& name) {
-  std::string word = mesh::convert_to_word(name.substr(0, kMaxNetcdfNameBytes));
-  std::ranges::replace(word, '/', '_');
-  if (absl::ascii_ispunct(word[0]) && word[0] != '_') word.insert(word.begin(), '_');
-  while (!names_.insert(word).second) word += '_';
-  return word;
-}
-
 void NetcdfWriter::add_variables() {
   const mesh::PatchGeometry origin = topology_.get_geometry({}, {level_});
   std::vector<int> dimensions;
   std::vector<std::size_t> chunk_shape;
   for (int axis = topology_.get_dimension_count() - 1; axis >= 0; --axis) {
-    const std::string name = reserve_name(kNetcdfAxisNames[axis]);
+    const std::string name = mesh::kNetcdfAxisNames[axis];
     std::vector<double> centers;
     for (std::int64_t cell = cells_.lower[axis]; cell < cells_.upper[axis]; ++cell) {
       centers.push_back(origin.lower[axis] + (static_cast<double>(cell) + 0.5) * origin.cell_size[axis]);
@@ -57,12 +44,11 @@ void NetcdfWriter::add_variables() {
     file_.write_values(file_.add_variable(name, {dimensions.back()}), {0}, {centers.size()}, centers);
   }
   for (const mesh::FieldSpec& field : fields_.get_fields()) {
-    const std::string name = reserve_name(field.name);
+    const auto& [name, component_name] = names_.get_field_names(variables_.size());
     std::vector<int> field_dimensions = dimensions;
     std::vector<std::size_t> field_chunk_shape = chunk_shape;
     if (field.component_count > 1) {
-      field_dimensions.insert(field_dimensions.begin(),
-                              file_.add_dimension(reserve_name(name + "_component"), field.component_count));
+      field_dimensions.insert(field_dimensions.begin(), file_.add_dimension(component_name, field.component_count));
       field_chunk_shape.insert(field_chunk_shape.begin(), 1);
     }
     variables_.push_back(file_.add_variable(name, field_dimensions, field_chunk_shape));
@@ -131,7 +117,8 @@ void NetcdfWriter::write_tile(const mesh::Index& position, const mesh::PatchLoca
 
 void NetcdfWriter::commit() {
   std::map<std::string, double> scalars{{"step", static_cast<double>(step_.value)}};
-  for (const auto& [name, value] : fields_.get_scalars()) scalars[name == "time" ? name : reserve_name(name)] = value;
+  for (const auto& [name, value] : fields_.get_scalars())
+    scalars[name == "time" ? name : names_.reserve_name(name)] = value;
   for (const auto& [name, value] : scalars) file_.write_values(file_.add_variable(name, {}), {0}, {1}, {&value, 1});
   for (const int variable : variables_) {
     file_.add_attribute(variable, "coordinates", scalars.contains("time") ? "step time" : "step");

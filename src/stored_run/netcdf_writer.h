@@ -1,8 +1,7 @@
 // Writes a box of one step of a mesh simulation as NetCDF arrays with the resolution of one level.
 #pragma once
 
-#include <set>
-
+#include "importing/netcdf_names.h"
 #include "mesh/cell_fields.h"
 #include "stored_run/export_selection.h"
 #include "stored_run/netcdf_file.h"
@@ -22,8 +21,6 @@ class NetcdfWriter {
 
  private:
   void add_variables();
-  /// Returns a valid name that no other variable or dimension has.
-  [[nodiscard]] std::string reserve_name(const std::string& name);
   /// Writes the patch of `level_` at `position`, from `values` of that patch or its ancestor at `source`.
   void write_tile(const mesh::Index& position, const mesh::PatchLocation& source, std::span<const double> values);
 
@@ -33,7 +30,7 @@ class NetcdfWriter {
   int level_;
   LevelCells cells_;
   NetcdfFile file_;
-  std::set<std::string> names_{"step", "time"};
+  mesh::NetcdfNames names_{topology_.get_dimension_count(), fields_.get_fields()};
   std::vector<int> variables_;  ///< By field.
 };
 

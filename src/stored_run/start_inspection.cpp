@@ -70,8 +70,12 @@ StartInspection inspect_start_sources(NodeConfig& config, const ApplicationFacto
   }
   check_input_files(config.data_directory);
   check_input_files(readable_directory);
-  std::optional<RunIdentity> identity = find_stored_identity({config.data_directory});
-  if (!identity) identity = survey.archived_identity;
+  std::optional<RunIdentity> identity = survey.archived_identity;
+  survey.stored_step = std::max(sources.rank.archived_step, sources.rank.origin_step);
+  if (const StoredCluster stored({config.data_directory}); stored.has_run()) {
+    identity = stored.get_run().identity;
+    survey.stored_step = std::max(survey.stored_step, stored.get_run().committed_step);
+  }
   if (identity) survey.stored_scale = find_scale(*identity);
   return survey;
 }

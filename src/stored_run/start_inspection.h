@@ -10,6 +10,7 @@ struct StartInspection {
   StartSources sources;  ///< Without has_matching_archive, which needs the node's identity.
   std::optional<RunIdentity> archived_identity;
   std::optional<std::uint64_t> stored_scale;  ///< Of the data directory, or else of the archive.
+  Step stored_step;  ///< The last one that the data directory, the archive or --from is known to have.
 };
 
 /// Completes `config` with the stored settings and the scale of --from. A mount that fails on this node may work on the

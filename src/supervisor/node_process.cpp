@@ -438,7 +438,7 @@ ExitCode run_node_process(const NodeConfig& arguments, const ApplicationFactory&
   NodeIdentity identity = build_node_identity(*workload.application, workload.scale);
   start.sources.has_matching_archive = survey.archived_identity == identity.run;
   // Reads the headers of an imported file now, and not while the node has to send heartbeats.
-  std::ignore = find_initial_data_error(*workload.application, {}, {});
+  std::ignore = find_initial_data_error(*workload.application, survey.stored_step, {});
   const auto timeline = std::make_shared<TimelineRecorder>();
   HostOutcome outcome{.is_restart = true};
   while (outcome.is_restart) {
