@@ -1,0 +1,30 @@
+"""A consumer that outlasts the nodes reads its remaining steps from the archive."""
+
+import subprocess
+
+import pytest
+
+from cluster_harness import NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, compute_reference
+
+STEP_COUNT = 12
+
+
+@pytest.mark.parametrize("uses_addresses", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="with --connect, the archive is opened only while a node answers"))])
+def test_consumer_finds_the_archive_after_the_nodes_have_exited(processes, tmp_path, uses_addresses):
+    cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", STEP_COUNT,
+                           "--cost-scale", 30, "--keep-last", 1, "--keep-every", 1, "--archive", tmp_path / "archive",
+                           "--consumer", "spectra")
+    location = cluster.get_connect_arguments() if uses_addresses else ["--data-dir", cluster.directory]
+    argv = [NUDGE, "watch", *location, "--consumer", "spectra", "--acknowledge", "--timeout", "5"]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                          bufsize=1) as watch:
+        try:
+            first_line = watch.stdout.readline()
+            # The analysis of the first step lasts until the session has expired, and the nodes have exited.
+            cluster.run.wait_for_exit()
+            output, errors = watch.communicate("\n" * STEP_COUNT, timeout=TIMEOUT_S)
+        finally:
+            watch.kill()
+    assert watch.returncode == 0, errors
+    assert (first_line + output).splitlines() == compute_reference(SMALL_WORKLOAD, 3, STEP_COUNT)
