@@ -94,6 +94,9 @@ target_link_libraries(stopping_watcher PRIVATE nudge::nudge)
 add_executable(table_application tests/table_application.cpp)
 target_link_libraries(table_application PRIVATE nudge)
 
+add_executable(labeled_application tests/labeled_application.cpp)
+target_link_libraries(labeled_application PRIVATE nudge)
+
 add_executable(localized_application tests/localized_application.cpp)
 target_link_libraries(localized_application PRIVATE nudge)
 
