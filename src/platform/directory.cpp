@@ -62,8 +62,8 @@ void create_durable_directory(const std::filesystem::path& path, FileAccess acce
 }
 
 /// Creates one missing subdirectory, but never `directory` itself: its file system may be unmounted.
-FileHandle create_file(const std::filesystem::path& directory, const std::filesystem::path& name, FileAccess access,
-                       bool is_direct) {
+FileHandle open_for_writing(const std::filesystem::path& directory, const std::filesystem::path& name,
+                            FileAccess access, bool is_direct) {
   if (name.has_parent_path()) create_subdirectory(directory / name.parent_path(), access);
   try {
     // GPFS ignores O_DIRECT unless `open` gets it.
@@ -73,6 +73,25 @@ FileHandle create_file(const std::filesystem::path& directory, const std::filesy
     if (error.code() != std::errc::invalid_argument) throw;
   }
   return {directory / name, O_WRONLY | O_CREAT, access};
+}
+
+std::optional<uid_t> find_owner(const std::filesystem::path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 ? std::optional(status.st_uid) : std::nullopt;
+}
+
+/// True if `file` is the entry `name` of a directory at `path` that belongs to `owner` or to this process.
+bool is_in_own_directory(const FileHandle& file, const std::filesystem::path& path, const std::string& name,
+                         std::optional<uid_t> owner) {
+  const FileHandle directory(path, O_PATH | O_DIRECTORY);
+  struct stat directory_status {};
+  struct stat entry_status {};
+  struct stat file_status {};
+  check_system_call(::fstat(directory.get_descriptor(), &directory_status));
+  check_system_call(::fstatat(directory.get_descriptor(), name.c_str(), &entry_status, 0));
+  check_system_call(::fstat(file.get_descriptor(), &file_status));
+  return (directory_status.st_uid == owner || directory_status.st_uid == ::geteuid()) &&
+         entry_status.st_dev == file_status.st_dev && entry_status.st_ino == file_status.st_ino;
 }
 
 bool covers_whole_blocks(std::uint64_t offset, const BufferChain& data) {
@@ -213,6 +232,19 @@ void publish_output(const std::filesystem::path& partial_path, const std::filesy
   if (::access(directory.c_str(), R_OK) == 0) sync_path(directory);
 }
 
+DirectoryWriter::DirectoryWriter(std::filesystem::path directory, FileAccess access)
+    : directory_(std::move(directory)),
+      access_(access),
+      owner_(access == FileAccess::kPrivate ? find_owner(directory_) : std::nullopt) {}
+
+FileHandle DirectoryWriter::create_file(const std::string& name, bool is_direct) const {
+  FileHandle file = open_for_writing(directory_, name, access_, is_direct);
+  // The owner of a parent directory can put another directory at this path, with files that this owner can read.
+  if (access_ == FileAccess::kPrivate && !is_in_own_directory(file, directory_, name, owner_))
+    throw std::system_error(std::make_error_code(std::errc::operation_not_permitted));
+  return file;
+}
+
 void DirectoryWriter::write_file(const std::string& name, std::uint64_t offset, const BufferChain& data) {
   const bool is_direct = covers_whole_blocks(offset, data);
   OpenFile& file = open_file(name, is_direct);
@@ -252,7 +284,7 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   const std::filesystem::path temporary_path = directory_ / temporary_name;
   try {
     const bool is_direct = covers_whole_blocks(0, data);
-    OpenFile file{create_file(directory_, temporary_name, access_, is_direct), is_direct};
+    OpenFile file{create_file(temporary_name, is_direct), is_direct};
     if (access_ == FileAccess::kPrivate) mark_file_as_original(file.handle.get_descriptor());
     write_chain(file, 0, data);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
@@ -274,7 +306,7 @@ void DirectoryWriter::remove_file(const std::string& name) {
 
 void DirectoryWriter::write_scratch_file(const std::string& name, const BufferChain& data) {
   scratch_names_.insert(name);
-  const FileHandle file = create_file(directory_, name, access_, is_scratch_direct_);
+  const FileHandle file = create_file(name, is_scratch_direct_);
   const TimePoint start_time = std::chrono::steady_clock::now();
   std::uint64_t offset = 0;
   for (const Buffer& piece : data) write_bytes(file, std::exchange(offset, offset + piece.size()), piece.get_bytes());
@@ -333,7 +365,7 @@ DirectoryWriter::OpenFile& DirectoryWriter::open_file(const std::string& name, b
     if (written_names_.contains(name) && is_new) report_deleted_file(name);
     const bool is_reused = is_new && spare_files_.take_file(directory_ / name);
     unshare_file(directory_ / name, access_);
-    found = files_.emplace(name, OpenFile{create_file(directory_, name, access_, is_direct), is_direct}).first;
+    found = files_.emplace(name, OpenFile{create_file(name, is_direct), is_direct}).first;
     if (is_reused) found->second.reused_bytes = std::filesystem::file_size(directory_ / name);
     written_names_.insert(name);
   }

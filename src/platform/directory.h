@@ -1,6 +1,8 @@
 // Blocking system calls on the files of one directory.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -96,8 +98,8 @@ class SequentialReader {
 /// For one thread. Every method throws std::system_error. A name may lie in a subdirectory, which is created.
 class DirectoryWriter {
  public:
-  explicit DirectoryWriter(std::filesystem::path directory, FileAccess access = FileAccess::kPrivate)
-      : directory_(std::move(directory)), access_(access) {}
+  /// With kPrivate it blocks, and later writes fail with EPERM if the directory has been replaced by another user's.
+  explicit DirectoryWriter(std::filesystem::path directory, FileAccess access = FileAccess::kPrivate);
 
   /// Whole 4 KiB blocks bypass the page cache, where the file system allows that.
   void write_file(const std::string& name, std::uint64_t offset, const BufferChain& data);
@@ -136,6 +138,7 @@ class DirectoryWriter {
     void truncate_stale_bytes();
   };
 
+  [[nodiscard]] FileHandle create_file(const std::string& name, bool is_direct) const;
   /// `is_direct` has no effect on a file that is open.
   [[nodiscard]] OpenFile& open_file(const std::string& name, bool is_direct);
   [[noreturn]] void report_deleted_file(const std::string& name);
@@ -145,6 +148,7 @@ class DirectoryWriter {
 
   std::filesystem::path directory_;
   FileAccess access_;
+  std::optional<uid_t> owner_;  ///< Of a private directory, at the construction.
   std::map<std::string, OpenFile> files_;
   std::set<std::string> written_names_;  ///< Also those of closed files.
   std::set<std::string> scratch_names_;

@@ -131,6 +131,24 @@ TEST(DirectoryWriter, ReuseLeavesAHardLinkedSnapshotUnchanged) {
   EXPECT_EQ(read_file_range(directory.get_path() / "snapshot", 0, 4096), create_pattern(4096, 1));
 }
 
+TEST(DirectoryWriter, WritesNothingToADirectoryThatAnotherUserHasPutInItsPlace) {
+  if (::geteuid() != 0) GTEST_SKIP() << "chown needs root";
+  const TemporaryDirectory parent;
+  const fs::path path = parent.get_path() / "data";
+  create_private_directory(path);
+  DirectoryWriter writer(path);
+  fs::rename(path, parent.get_path() / "moved");
+  fs::create_directory(path);
+  DirectoryWriter(path).write_file("a.segment", 0, {});
+  for (const fs::path& owned : {path, path / "a.segment"}) ASSERT_EQ(::chown(owned.c_str(), 12345, 12345), 0);
+
+  const BufferChain data{create_pattern(4096, 1)};
+  EXPECT_THROW(writer.write_file("a.segment", 0, data), std::system_error);
+  EXPECT_THROW(writer.write_scratch_file("a.segment", data), std::system_error);
+  EXPECT_THROW(writer.replace_file("control.log", data), std::system_error);
+  EXPECT_EQ(fs::file_size(path / "a.segment"), 0);
+}
+
 TEST(LinuxDisk, ScratchFilesLastOnlyAsLongAsTheirProcess) {
   const TemporaryDirectory directory;
   std::ofstream(directory.get_path() / "former.nudge-scratch") << "text";
