@@ -210,6 +210,16 @@ def test_bundled_libraries_precede_an_rpath(tmp_path: Path, dynamic_tags: str) -
     assert run_command(directory / "program/bin/program").stdout == "11 1"
 
 
+def test_launch_starts_no_node_if_the_cores_of_a_host_are_unknown(tmp_path: Path) -> None:
+    launcher = Launcher(tmp_path, SMALL_WORKLOAD)
+    launcher.mock_ssh.write_text(f'#!/bin/sh\necho "$@" >>{shlex.quote(str(launcher.ssh_log))}\n'
+                                 'case $1$2 in b*thread_siblings*) echo Connection reset >&2; exit 255 ;;\n'
+                                 '*thread_siblings*) echo cores 4 ;; esac\n')
+    result = launcher.launch_nodes(["a", "b", "c"])
+    assert result.returncode == 1 and "the cores of b could not be counted: Connection reset" in result.stderr
+    assert "--listen" not in launcher.ssh_log.read_text()
+
+
 def test_launch_divides_a_host_by_its_numa_domains(tmp_path: Path) -> None:
     launcher = Launcher(tmp_path, SMALL_WORKLOAD)
     launcher.mock_ssh.write_text(f'#!/bin/sh\necho "$@" >>{shlex.quote(str(launcher.ssh_log))}\n'
