@@ -24,10 +24,19 @@ script_host=$SLURMD_NODENAME
 shift 2
 node_arguments=("$@")
 data_directory=${NUDGE_SCRATCH:-${TMPDIR:-/tmp}}/nudge-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+# srun inherits the --export of sbatch, and would then drop the variables that this script exports.
+export SLURM_EXPORT_ENV=ALL
+
+# The nodes create the missing directories of the path $1.
+get_file_system_type() {
+  local path=$1
+  until [[ -e $path ]]; do path=$(dirname "$path"); done
+  stat --file-system --format=%T "$path"
+}
 
 # Data directories in RAM survive no loss of all power, and keep their memory until they are deleted.
 is_diskless=0
-if [[ $(stat --file-system --format=%T "${data_directory%/*}" 2>/dev/null) =~ ^(tmpfs|ramfs)$ ]]; then
+if [[ $(get_file_system_type "$data_directory") =~ ^(tmpfs|ramfs)$ ]]; then
   is_diskless=1
   [[ " $* " == *" --archive-interval"[\ =]* ]] || node_arguments+=(--archive-interval 10m)
 fi
@@ -43,13 +52,16 @@ quorum_timeout_s=120
 min_node_count=3
 max_worker_count=32
 
+# Prints the value of the top-level key $1 in the output of `status --json`, where no string can start a line.
+get_json_value() { sed -n "s/^  \"$1\": \"\?\([^\",]*\).*/\1/p"; }
+
 # Prints 0 for an archive without a step, and fails if the archive is unreadable.
 get_archived_step() {
   local files status
   files=$(ls "$archive_directory/") || return
   [[ $files == *.manifest* ]] || { echo 0 && return; }
-  status=$("$program" status --archive "$archive_directory") || return
-  sed -n 's/^committed_step: //p' <<<"$status"
+  status=$("$program" status --json --archive "$archive_directory") || return
+  get_json_value committed_step <<<"$status"
 }
 
 # Retries for 30 s.
@@ -85,7 +97,7 @@ count_memory_domains() {
 # For $1 CPUs in $2 NUMA domains: as many nodes in each domain as keep them within max_worker_count.
 count_nodes_per_host() { echo $(($2 * (($1 / $2 + max_worker_count - 1) / max_worker_count))); }
 
-binding_options=()
+binding_options=() task_hosts=''
 # The hosts of the current srun, one per line.
 step_hosts=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # Unless sbatch was given a task count, srun would start as many tasks as happen to fit the allocated hosts.
@@ -135,6 +147,15 @@ report_end() {
 }
 
 get_job_state() { squeue --noheader --format=%T --jobs "$SLURM_JOB_ID"; }
+
+# Waits while Slurm's controller is down, and gives up after it has refused 3 times.
+requeue_job() {
+  local refusal_count=0
+  until scontrol requeue "$SLURM_JOB_ID"; do
+    if get_job_state >/dev/null && ((++refusal_count >= max_retry_count)); then return 1; fi
+    sleep 5
+  done
+}
 
 # $1 is the last archived step.
 end_job_without_script() {
@@ -270,11 +291,12 @@ write_control_script() {
 }
 
 # Runs the command in $3... once on each host of $2, as a step named $1 that takes no resources from that of the nodes.
+# Host lists go to srun as files, because Linux limits an argument to 128 KiB.
 run_on_hosts() {
   local host_count
   host_count=$(wc --lines <<<"$2")
-  srun "${survival_options[@]}" --overlap --mem=0 --job-name="$1" --nodelist="${2//$'\n'/,}" --nodes="$host_count" \
-    --ntasks="$host_count" --ntasks-per-node=1 --cpus-per-task=1 --input=none "${@:3}" 2>/dev/null
+  srun "${survival_options[@]}" --overlap --mem=0 --job-name="$1" --nodelist=/dev/fd/9 --nodes="$host_count" \
+    --ntasks="$host_count" --ntasks-per-node=1 --cpus-per-task=1 --input=none "${@:3}" 9<<<"$2" 2>/dev/null
 }
 
 # A reboot also ends this step, and may spare that of the nodes.
@@ -325,8 +347,8 @@ is_stop_requested() { [[ -e $NUDGE_STOP_FILE ]]; }
 
 # Prints a command for `bash -c` that calls the function $1. It does not depend on the campaign directory.
 format_call() {
-  declare -p program data_directory job_directory
-  declare -f "$1"
+  declare -p program archive_directory data_directory job_directory
+  declare -f get_json_value "$1"
   echo "$1"
 }
 
@@ -374,7 +396,9 @@ cancel_remaining_tasks() {
   # A node without a quorum can't rule out that others hold steps that are not archived. srun forwards the signal.
   has_control_file settled || kill -USR1 "$1"
   wait_for_archive
-  if [[ $("$program" status --archive "$archive_directory") == *$'\nconsumer '* ]]; then sleep 270; fi
+  if [[ $("$program" status --json --archive "$archive_directory" | get_json_value consumers) == '{' ]]; then
+    sleep 270
+  fi
   has_control_file settled || wait_for_live_nodes
   echo "the run has ended; cancelling its remaining tasks" >&2
   kill "$1"
@@ -385,7 +409,7 @@ prepare_control_directory() {
     write_control_script epilog 'record_task_exit; report_end' && write_control_script monitor monitor_host
 }
 
-# Runs the nodes on step_hosts with layout_options, and sets exit_code.
+# Runs the nodes on step_hosts with layout_options, which may read task_hosts from descriptor 9, and sets exit_code.
 run_nodes() {
   local monitor_pid srun_pid
   until prepare_control_directory; do sleep 5; done
@@ -397,7 +421,7 @@ run_nodes() {
   srun "${survival_options[@]}" --job-name=nodes --task-epilog="$control_directory/epilog" "${layout_options[@]}" \
     "${binding_options[@]}" --cpus-per-task="$cpus_per_task" bash -c 'trap "" USR1 INT TERM && exec "$@"' bash \
     "$program" node "${node_arguments[@]}" --restart --default-scale "$default_scale" \
-    --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" &
+    --data-dir "$data_directory" --archive "$archive_directory" --secret-file "$secret_file" 9<<<"$task_hosts" &
   srun_pid=$!
   cancel_remaining_tasks "$srun_pid" &
   exit_code=0
@@ -416,27 +440,45 @@ kill_steps() {
     xargs --no-run-if-empty scancel --signal=KILL 2>/dev/null || true
 }
 
-# Prints "HOST STATE STEP" for this host's data directories, where STATE is that of `status`, empty or unreadable.
+# Prints "HOST STATE STEP ANSWER" for this host's data directories. STATE is that of `status`, empty or unreadable.
+# ANSWER is "archived" only if the archive has all that they must keep.
 report_disk() {
-  local logs=("$data_directory/$SLURMD_NODENAME"-[0-9]*/control.log) status
+  local logs=("$data_directory/$SLURMD_NODENAME"-[0-9]*/control.log) status answer=unarchived
   if [[ ! -e ${logs[0]} ]]; then
-    echo "$SLURMD_NODENAME empty 0"
-  elif status=$(timeout 60 "$program" status --data-dir "${logs[@]%/*}"); then
-    echo "$SLURMD_NODENAME $(sed -n 's/^\(state\|committed_step\): //p' <<<"$status" | paste --serial --delimiters=' ')"
+    echo "$SLURMD_NODENAME empty 0 archived"
+  elif status=$(timeout 60 "$program" status --json --data-dir "${logs[@]%/*}"); then
+    if timeout 50 "$program" archive --check --data-dir "${logs[@]%/*}" --archive "$archive_directory" >/dev/null; then
+      answer=archived
+    fi
+    echo "$SLURMD_NODENAME $(get_json_value state <<<"$status") $(get_json_value committed_step <<<"$status") $answer"
   else
-    echo "$SLURMD_NODENAME unreadable 0"
+    echo "$SLURMD_NODENAME unreadable 0 unarchived"
   fi
 }
 
 # Prints the report_disk of each host of $1 that answers. One that does not makes srun cancel the tasks of the others,
-# so those are asked again, each in a step of its own.
+# so those are asked again, in 32 groups. Slurm limits the number of steps in a job.
 query_disks() {
-  local command=(--time=2 bash -c "$(format_call report_disk)") reports host job_count=0
-  reports=$(run_on_hosts probe "$1" "${command[@]}") || true
+  local reports missing_hosts index group_size
+  reports=$(run_on_hosts probe "$1" --time=2 bash -c "$(format_call report_disk)") || true
   if [[ -n $reports ]]; then echo "$reports"; fi
-  for host in $(subtract_hosts "$1" "$(cut --delimiter=' ' --fields=1 <<<"$reports")"); do
-    if ((job_count++ >= 32)); then wait -n || true; fi
-    run_on_hosts probe "$host" "${command[@]}" &
+  [[ $1 == *$'\n'* ]] || return 0
+  mapfile -t missing_hosts < <(subtract_hosts "$1" "$(list_reporting_hosts "$reports")")
+  group_size=$(((${#missing_hosts[@]} + 31) / 32))
+  for ((index = 0; index < ${#missing_hosts[@]}; index += group_size)); do
+    # The pipe keeps the lines of the groups apart.
+    query_disks "$(printf '%s\n' "${missing_hosts[@]:index:group_size}")" | grep --line-buffered . &
+  done
+  wait
+}
+
+list_reporting_hosts() { cut --delimiter=' ' --fields=1 <<<"$1"; }
+
+# Writes to the archive what it lacks of this host's data directories.
+archive_disks() {
+  local log
+  for log in "$data_directory/$SLURMD_NODENAME"-[0-9]*/control.log; do
+    "$program" archive --data-dir "${log%/*}" --archive "$archive_directory" &
   done
   wait
 }
@@ -451,30 +493,45 @@ list_task_hosts() {
 
 # Waits until the job's hosts answer or are down, or a stop is requested. Sets step_hosts and disk_reports.
 wait_for_hosts() {
-  local start_time_s=$SECONDS job_hosts missing_count timeout_s
+  local start_time_s=$SECONDS job_hosts missing_count timeout_s archive_pid=''
   for ((; ; )); do
     # Tasks that srun could not reach would keep their directories locked.
     kill_steps 'nodes|monitor'
     if job_hosts=$(list_job_hosts) && disk_reports=$(query_disks "$job_hosts") && [[ -n $disk_reports ]]; then
-      step_hosts=$(grep --line-regexp --fixed-strings --file=<(cut --delimiter=' ' --fields=1 <<<"$disk_reports") <<<"$job_hosts")
+      step_hosts=$(grep --line-regexp --fixed-strings --file=<(list_reporting_hosts "$disk_reports") <<<"$job_hosts")
       missing_count=$(subtract_hosts "$job_hosts" "$step_hosts" | wc --lines)
       timeout_s=$multiple_hosts_timeout_s
       if ((missing_count == 1 && $(list_task_hosts "$step_hosts" | wc --lines) >= min_node_count)); then
         timeout_s=$single_host_timeout_s
       fi
-      if ((missing_count == 0 || SECONDS - start_time_s >= timeout_s)) || is_stop_requested; then return; fi
+      if ((missing_count == 0 || SECONDS - start_time_s >= timeout_s)) || is_stop_requested; then break; fi
+      # Once Slurm ends the job, it starts no further step, so the hosts archive while they wait.
+      if has_unarchived_steps && ! kill -0 "$archive_pid" 2>/dev/null; then
+        run_on_hosts archive "$step_hosts" bash -c "$(format_call archive_disks)" >/dev/null &
+        archive_pid=$!
+      fi
     fi
     sleep 2
+  done
+  # That step locks the directories.
+  for _ in {1..30}; do
+    kill -0 "$archive_pid" 2>/dev/null || return 0
+    kill_steps archive
+    sleep 1
   done
 }
 
 get_disk_step() { cut --delimiter=' ' --fields=3 <<<"$disk_reports" | sort --numeric-sort | tail --lines=1; }
 
-# An unreadable archive or data directory does not rule them out.
-has_unarchived_commits() {
-  local archived_step
-  [[ $disk_reports == *' unreadable '* ]] || ! archived_step=$(wait_for_archived_step) ||
-    (($(get_disk_step) > archived_step))
+# False only if each host of disk_reports has found in the archive all steps that its directories must keep.
+has_unarchived_steps() { grep --quiet --invert-match ' archived$' <<<"$disk_reports"; }
+
+# Deletes data_directory on the hosts $1, if it is in RAM and disk_reports shows that all of them have archived it.
+delete_archived_directories() {
+  # A host that has not answered may be ahead of the archive, with copies on the others.
+  ((is_diskless)) && [[ -z $(subtract_hosts "$1" "$(list_reporting_hosts "$disk_reports")") ]] &&
+    ! has_unarchived_steps || return 0
+  run_on_hosts cleanup "$1" --time=2 rm -rf "$data_directory" || true
 }
 
 request_stop() { until touch "$NUDGE_STOP_FILE"; do sleep 5; done; }
@@ -482,7 +539,7 @@ request_stop() { until touch "$NUDGE_STOP_FILE"; do sleep 5; done; }
 # Chooses the hosts of the next srun. If the run can't or must not continue, it also requests a stop, so that those nodes
 # only archive their disks, and returns false if they have nothing to archive. $1 is the cause, for the log.
 choose_next_step() {
-  local task_hosts task_count
+  local task_count
   wait_for_hosts
   task_hosts=$(list_task_hosts "$step_hosts")
   task_count=$(wc --lines <<<"$task_hosts")
@@ -494,14 +551,14 @@ choose_next_step() {
     request_stop
   fi
   if is_stop_requested; then
-    has_unarchived_commits || return 1
+    has_unarchived_steps || return 1
     ((++archive_attempt_count))
   fi
   echo "$1; restarting $task_count nodes, whose disks have step $disk_step" >&2
   control_directory=$job_directory/restart-$((++restart_count))
   # Each host keeps its task count, and so its directories. Slurm may still count the former step's resources as used.
   unset SLURM_NTASKS_PER_NODE
-  layout_options=(--overlap --distribution=arbitrary --nodelist="${task_hosts//$'\n'/,}" --ntasks="$task_count"
+  layout_options=(--overlap --distribution=arbitrary --nodelist=/dev/fd/9 --ntasks="$task_count"
     --nodes="$(wc --lines <<<"$step_hosts")")
 }
 
@@ -523,15 +580,19 @@ run_nodes_until_end() {
 # Slurm itself requeues a job that is preempted or whose script's host has rebooted, and may kill the nodes before they
 # have archived. This does it for them, if all but 2 of this job's hosts still have their directories.
 archive_former_job() (
-  data_directory=${data_directory%-*}-$((SLURM_RESTART_COUNT - 1))
+  data_directory=$former_data_directory
   job_directory=$job_directory/former-job
   NUDGE_STOP_FILE=$job_directory/stop
-  disk_reports=$(query_disks "$step_hosts")
+  hosts=$step_hosts
+  disk_reports=$(query_disks "$hosts")
   disk_count=$(grep --count --invert-match --regexp=' empty ' --regexp='^$' <<<"$disk_reports") || return 0
-  ((disk_count >= SLURM_JOB_NUM_NODES - 2)) && has_unarchived_commits && mkdir "$job_directory" || return 0
-  request_stop
-  if choose_next_step "the former job has left unarchived commits"; then run_nodes_until_end; fi
-  kill_steps monitor
+  if ((disk_count >= SLURM_JOB_NUM_NODES - 2)) && has_unarchived_steps && mkdir "$job_directory"; then
+    request_stop
+    if choose_next_step "the former job has left unarchived commits"; then run_nodes_until_end; fi
+    kill_steps monitor
+    if ((is_diskless)); then disk_reports=$(query_disks "$hosts"); fi
+  fi
+  delete_archived_directories "$hosts"
 )
 
 mkdir -p "$job_directory/listeners"
@@ -540,17 +601,18 @@ export NUDGE_STOP_FILE=$job_directory/stop NUDGE_RESTARTABLE_STEP=1
 start_signal_recorder
 
 restart_count=0 retry_count=0 archive_attempt_count=0 disk_step=$first_step
+former_data_directory=${data_directory%-*}-$((${SLURM_RESTART_COUNT:-0} - 1))
 if ((${SLURM_RESTART_COUNT:-0} > 0)); then archive_former_job || true; fi
 run_nodes_until_end
 kill_steps stop-signal
 expired_pause_files=$(find "$job_directory" -name heartbeat-expired) || true
 if ((is_diskless)) && step_hosts=$(list_remaining_step_hosts); then
-  disk_reports=$(query_disks "$step_hosts")
-  # A host that has not answered may be ahead of the archive.
-  if [[ -z $(subtract_hosts "$step_hosts" "$(cut --delimiter=' ' --fields=1 <<<"$disk_reports")") ]] &&
-    ! has_unarchived_commits; then
-    run_on_hosts cleanup "$step_hosts" --time=2 rm -rf "$data_directory" || true
-  fi
+  # This job may have archived the steps that the former one had left.
+  for data_directory in "$data_directory" "$former_data_directory"; do
+    disk_reports=$(query_disks "$step_hosts")
+    delete_archived_directories "$step_hosts"
+    ((${SLURM_RESTART_COUNT:-0} > 0)) || break
+  done
 fi
 # The epilog of a cancelled task may still create files.
 rm -rf "$job_directory" || true
@@ -560,10 +622,10 @@ rm -rf "$job_directory" || true
 last_step=$(wait_for_archived_step) || last_step=0
 if ((exit_code != 0 && last_step > first_step)); then
   echo "archived step $last_step; requeueing job $SLURM_JOB_ID" >&2
-  scontrol requeue "$SLURM_JOB_ID"
+  requeue_job
 elif ((exit_code != 0)) && [[ -n $expired_pause_files ]] && mkdir "${job_directory%/*}/paused-$SLURM_JOB_ID-$last_step" 2>/dev/null; then
   # Other hosts may end the pause. A second one at the same step has another cause.
   echo "the run stayed paused after step $last_step; requeueing job $SLURM_JOB_ID" >&2
-  scontrol requeue "$SLURM_JOB_ID"
+  requeue_job
 fi
 exit "$exit_code"

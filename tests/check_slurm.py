@@ -675,3 +675,69 @@ def test_directories_in_ram_are_archived_by_the_clock_and_deleted(slurm: SlurmCl
         wait_until(lambda: slurm.get_job_state(job_id) == "COMPLETED", "the job has ended")
         assert os.listdir(scratch) == []
     assert "archive-interval" in run_nudge("status", "--archive", tmp_path / "archive").stdout
+
+
+def test_new_scratch_directory_in_ram_is_cleared_of_both_jobs(slurm: SlurmCluster, tmp_path: Path) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as parent:
+        scratch = Path(parent) / "new" / "scratch"
+        job_id = submit_campaign(slurm, tmp_path, NUDGE, ["--ntasks=3", f"--export=ALL,NUDGE_SCRATCH={scratch}"],
+                                 [SMALL_WORKLOAD, "--steps", ENDLESS_STEP_COUNT, "--keep-last", 2])
+        wait_until(lambda: list(scratch.glob("*/*/*.segment")), "a record is stored")
+        wait_until(lambda: get_status("--data-dir", scratch / f"nudge-{job_id}-0")["committed_step"], "a commit")
+        slurm.run_command("scontrol", "requeue", job_id)
+        wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+        slurm.run_command("scontrol", "update", f"JobId={job_id}", "StartTime=now+2")
+        wait_until(lambda: list(scratch.glob(f"nudge-{job_id}-1/*/*.segment")), "the next job runs")
+        assert os.listdir(scratch) == [f"nudge-{job_id}-1"]
+        slurm.run_command("scancel", "--signal=USR1", job_id)
+        wait_until(lambda: slurm.get_job_state(job_id) not in ("RUNNING", "COMPLETING"), "the job has ended")
+        assert os.listdir(scratch) == []
+    assert "archive-interval" in run_nudge("status", "--archive", tmp_path / "archive").stdout
+
+
+@pytest.mark.parametrize("four_hosts", [{"return_to_service": 0}], indirect=True)
+def test_job_with_an_export_list_restarts_on_the_same_directories(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4", "--export=NUDGE_SCRATCH,PATH")
+    four_hosts.reset_hosts(1)
+    four_hosts.start_slurmd(1, "-b")
+    campaign.wait_for_restart(1, ["h0-0", "h2-0", "h3-0"])
+    campaign.stop_and_check_archive()
+
+
+@pytest.mark.parametrize("four_hosts", [{"kill_wait_s": 2}], indirect=True)
+def test_hosts_archive_while_they_wait_for_others(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    four_hosts.reset_hosts(2, 3)
+    step_count = len(campaign.watch.read_lines())
+    wait_until(lambda: list(tmp_path.glob("archive/*.manifest")), "the two other hosts archive")
+    assert "; restarting" not in campaign.read_log()
+    assert get_status("--archive", tmp_path / "archive")["committed_step"] >= step_count
+    for host_index in (2, 3):
+        four_hosts.start_slurmd(host_index, "-b")
+    wait_until(lambda: "; restarting 4 nodes" in campaign.read_log(), "srun is restarted")
+    check_stop_requeues_job(four_hosts, tmp_path, 4)
+    run_nudge("verify", "--archive", tmp_path / "archive")
+
+
+def test_kept_step_that_the_archive_lacks_is_archived_before_the_requeue(slurm: SlurmCluster, tmp_path: Path) -> None:
+    """The nodes of the first srun stop, but step 5 is missing afterwards, and its end is not reported."""
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f"""#!/bin/bash
+        [[ $1 == node && ! -e {tmp_path}/removed ]] || exec {NUDGE} "$@"
+        {NUDGE} "$@"
+        rm {tmp_path}/scratch/*/localhost-$SLURM_LOCALID/ended
+        touch {tmp_path}/exited-$SLURM_LOCALID
+        until [[ -e {tmp_path}/removed ]]; do sleep 0.1; done
+        exit 137
+        """.replace("\n        ", "\n"))
+    wrapper.chmod(0o755)
+    job_id = submit_campaign(slurm, tmp_path, wrapper, ["--ntasks=3"], [
+        SMALL_WORKLOAD, "--steps", ENDLESS_STEP_COUNT, "--keep-last", ENDLESS_STEP_COUNT, "--keep-every", 5])
+    wait_until((tmp_path / "archive/step-0000000010.manifest").exists, "step 10 is archived")
+    slurm.run_command(NUDGE, "stop", "--data-dir", tmp_path / f"scratch/nudge-{job_id}-0")
+    wait_until(lambda: len(list(tmp_path.glob("exited-*"))) == 3, "the nodes have exited")
+    manifest = tmp_path / "archive/step-0000000005.manifest"
+    manifest.unlink()
+    (tmp_path / "removed").touch()
+    wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
+    assert manifest.exists()

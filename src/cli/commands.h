@@ -77,6 +77,7 @@ void add_series_command(CommandLine& command_line);
 void add_verify_command(CommandLine& command_line);
 void add_prune_command(CommandLine& command_line);
 void add_recover_command(CommandLine& command_line);
+void add_archive_command(CommandLine& command_line);
 /// stop, drain and remove-consumer.
 void add_control_commands(CommandLine& command_line);
 

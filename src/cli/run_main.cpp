@@ -67,6 +67,7 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   add_verify_command(command_line);
   add_prune_command(command_line);
   add_recover_command(command_line);
+  add_archive_command(command_line);
   add_control_commands(command_line);
   const int exit_code = command_line.execute(argc, argv);
   // For a parent that cannot wait for its children, such as a Python program that ignores SIGCHLD.

@@ -50,7 +50,9 @@ bool is_claimed_archive(const std::filesystem::path& directory, const Variables&
 }
 
 /// Nodes that were killed have not marked their last step themselves. A failure leaves the mark to the other disks.
-void mark_last_step(const std::filesystem::path& data_directory, Step step) {
+void mark_last_step(const std::filesystem::path& data_directory, const StoredRun& run) {
+  const Step step = run.committed_step;
+  if (run.is_finished || run.is_failed || step >= run.settings.final_step || step == Step{}) return;
   const TimePoint deadline = std::chrono::steady_clock::now() + kEndMarkTimeout;
   std::vector<std::future<void>> results;
   for (const std::filesystem::path& directory : expand_directories({data_directory})) {
@@ -74,8 +76,7 @@ StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_
   const StoredCluster stored({data_directory});
   if (!stored.has_run()) return {};
   const StoredRun& run = stored.get_run();
-  const bool has_logged_end = run.is_finished || run.is_failed || run.committed_step >= run.settings.final_step;
-  if (run_status && !has_logged_end && run.committed_step != Step{}) mark_last_step(data_directory, run.committed_step);
+  if (run_status) mark_last_step(data_directory, run);
   EventLoop loop;
   const Duration timeout = limit_timeout(kArchiveTimeout, loop.get_time(), time_limit);
   // Opened as shared directories, whose blocking reads time out.
@@ -192,6 +193,35 @@ std::optional<std::string> contribute_to_archive(const std::filesystem::path& ar
   if (result.error->kind == ArchiveError::Kind::kUnavailable) return message;
   print_to_stderr("{}{}\n", kWarningPrefix, message);
   return std::nullopt;
+}
+
+void archive_killed_node(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory) {
+  if (!exists(data_directory / kControlLogFileName)) return;
+  const FileHandle lock = lock_stopped_directory(data_directory);
+  const StoredCluster stored({data_directory});
+  if (!stored.has_run()) return;
+  mark_last_step(data_directory, stored.get_run());
+  const StoppedArchiveResult result =
+      archive_stopped_nodes(archive_directory, data_directory, std::nullopt, std::nullopt, [] { return false; });
+  if (result.error) throw Error(describe_incomplete_archive(archive_directory, result.error->message));
+}
+
+StepSet list_pending_steps(const std::filesystem::path& archive_directory,
+                           const std::vector<std::filesystem::path>& data_directories) {
+  std::vector<std::filesystem::path> directories = data_directories;
+  directories.push_back(archive_directory);
+  const StoredCluster stored(directories);
+  StepSet steps;
+  const Step last_step = stored.get_node_step();
+  for (const AbsentStep& absent : stored.list_absent_steps()) {
+    if (absent.is_on_nodes) steps.append_step(absent.step);
+  }
+  const std::vector<Step>& archived_steps = stored.get_archived_steps();
+  const bool is_ahead = archived_steps.empty() || last_step > archived_steps.back();
+  if (is_ahead && last_step > steps.get_last_step() &&
+      last_step > parse_retention_state(stored.get_run().variables).origin_step)
+    steps.append_step(last_step);
+  return steps;
 }
 
 }  // namespace nudge

@@ -5,12 +5,14 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "base/step_set.h"
 #include "membership/control_plane.h"
 
 namespace nudge {
 
-// Each function ignores an empty `archive_directory`.
+// Each function for `run` or `node` ignores an empty `archive_directory`.
 
 /// Creates it, and returns why it is not writable, or an empty string. Throws Error if its file system does not answer.
 [[nodiscard]] std::string describe_unwritable_archive(const std::filesystem::path& archive_directory);
@@ -36,5 +38,14 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
 [[nodiscard]] std::optional<std::string> contribute_to_archive(const std::filesystem::path& archive_directory,
                                                                const std::filesystem::path& data_directory,
                                                                TimePoint deadline, bool is_resumable);
+
+/// For the directory of a node that was killed, which this locks meanwhile: adds what a stop would have added to the
+/// archive, and leaves the run's log as it is. Throws Error if the directory is in use, or the archive fails.
+void archive_killed_node(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory);
+
+/// The steps that stopped nodes must keep until the archive has them: their last one, and the kept ones before it.
+/// Throws Error if a directory cannot be read.
+[[nodiscard]] StepSet list_pending_steps(const std::filesystem::path& archive_directory,
+                                         const std::vector<std::filesystem::path>& data_directories);
 
 }  // namespace nudge
