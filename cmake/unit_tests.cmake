@@ -97,6 +97,8 @@ target_link_libraries(stopping_watcher PRIVATE nudge::nudge)
 add_executable(table_application tests/table_application.cpp)
 target_link_libraries(table_application PRIVATE nudge)
 
+add_subdirectory(tests/fortran)
+
 add_executable(labeled_application tests/labeled_application.cpp)
 target_link_libraries(labeled_application PRIVATE nudge)
 
