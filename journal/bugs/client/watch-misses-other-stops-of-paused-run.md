@@ -1,0 +1,12 @@
+# A remote `watch` misses the end of a paused run that a signal or a time limit stops
+
+**Found by** a model tester of the clients. One of 3 nodes was killed, and SIGTERM, `--max-pause` or `--wall-time` then
+stopped the run. `watch --connect` had all steps, but waited for its timeout, by default 600 s, and exited with 1. After
+`stop`, or with `--data-dir`, it exits with 0.
+
+**Cause.** The [earlier fix](watch-of-paused-stop.md) sets `is_run_stopping_` only for the command `kExitNode`, and the
+client recognizes only the reason of a client's stop.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `test_remote_watch_ends_when_a_signal_stops_a_paused_run`, which is expected to fail.
