@@ -9,7 +9,6 @@ from cluster_harness import SMALL_WORKLOAD, run_nudge
 RUN_ARGUMENTS = ["run", SMALL_WORKLOAD, "--scale", 3, "--cost-scale", 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored --archive drops `link/..` lexically")
 def test_archive_path_leaves_a_symbolic_link_as_the_kernel_does(data_directory, tmp_path):
     (tmp_path / "project/inputs").mkdir(parents=True)
     (tmp_path / "link").symlink_to(tmp_path / "project/inputs")
@@ -28,7 +27,6 @@ def test_copy_with_an_inner_archive_resumes_with_its_own_archive(data_directory,
         run_nudge(*RUN_ARGUMENTS, "--data-dir", copy, "--steps", step, "--archive", tmp_path / "own-archive")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CLI11 takes a value in brackets for a list")
 def test_prune_of_a_name_in_brackets_leaves_the_other_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     run_nudge(*RUN_ARGUMENTS, "--nodes", 3, "--data-dir", "cluster", "--steps", 3)

@@ -82,11 +82,6 @@ void track_named_settings(CLI::App& command, RunOptions& options) {
       ->each(add_name);
 }
 
-std::string normalize_directory(const std::string& directory) {
-  if (directory.empty()) return directory;
-  return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
-}
-
 }  // namespace
 
 CommandLine::CommandLine(const ApplicationFactory& create_application)
@@ -104,6 +99,10 @@ void CommandLine::add_common_checks(CLI::App& command) {
     const std::string type_name = option->get_type_name();
     if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(remove_leading_zeros);
     if (option->get_delimiter() == ',') option->transform(remove_white_space);
+    // With allow_extra_args, CLI11 takes a value in brackets for a list. A bounded count takes several values too.
+    constexpr int kMaxValueCount = 1 << 20;
+    if (option->nonpositional() && option->get_allow_extra_args())
+      option->expected(option->get_expected_min(), kMaxValueCount)->allow_extra_args(false);
   }
 }
 

@@ -7,8 +7,6 @@
 namespace nudge {
 namespace {
 
-constexpr int kMaxSeriesNameCount = 1 << 16;
-
 struct SeriesOptions {
   ClusterLocation location;
   std::vector<std::string> names;
@@ -19,11 +17,7 @@ struct SeriesOptions {
 
 void bind_options(CLI::App& command, SeriesOptions& options) {
   add_cluster_options(command, options.location);
-  // With allow_extra_args, CLI11 takes a value in brackets for a list.
-  command.add_option("--name", options.names, "Only these scalars and reductions, in this order")
-      ->expected(1, kMaxSeriesNameCount)
-      ->allow_extra_args(false)
-      ->take_all();
+  command.add_option("--name", options.names, "Only these scalars and reductions, in this order");
   command.add_option("--from", options.first_step, "The first step")->check(require_integer(1));
   command.add_option("--to", options.last_step, "The last step; by default the last committed one")
       ->check(require_integer(1));

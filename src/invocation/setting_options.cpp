@@ -13,10 +13,6 @@ namespace nudge {
 namespace {
 
 /// Spellings of one directory are equal. Symbolic links stay, because resolving them would block on a hung mount.
-std::string format_directory_setting(const std::filesystem::path& directory) {
-  return directory.empty() ? "" : (std::filesystem::absolute(directory) / "").lexically_normal().parent_path().string();
-}
-
 /// The inverse of format_settings, for the values of `options.settings`.
 void update_options(RunOptions& options) {
   const SettingMap values = options.settings.merge_values();
@@ -36,11 +32,26 @@ void update_options(RunOptions& options) {
 
 }  // namespace
 
+std::string normalize_directory(const std::string& directory) {
+  if (directory.empty()) return directory;
+  std::filesystem::path result;
+  for (const std::filesystem::path& part : std::filesystem::absolute(directory)) {
+    // The parent of a symbolic link is that of its target.
+    if (std::error_code error; part == ".." && is_symlink(result, error)) result = weakly_canonical(result);
+    if (part == "..") {
+      result = result.parent_path();
+    } else if (part != "." && !part.empty()) {
+      result /= part;
+    }
+  }
+  return result;
+}
+
 SettingMap format_settings(const RunOptions& options) {
   const WorkloadOptions& workload = options.workload;
   SettingMap values = read_stored_settings({{}, workload.commit_interval, options.keep_last, options.keep_every}, {});
   values[kStepsSetting] = workload.step_count ? std::to_string(*workload.step_count) : "";
-  values[kArchiveSetting] = format_directory_setting(options.archive_directory);
+  values[kArchiveSetting] = normalize_directory(options.archive_directory);
   values[kArchiveIntervalSetting] = options.archive_interval_s > 0 ? fmt::to_string(options.archive_interval_s) : "";
   values[kPolicySetting] = options.policy;
   values[kAuditFractionSetting] = fmt::to_string(options.audit_fraction);

@@ -35,4 +35,8 @@ void check_archive_interval(const RunOptions& options);
 /// With null for an option that is off or unknown.
 [[nodiscard]] Json format_settings_json(const SettingMap& settings);
 
+/// The absolute path of the same directory, without `.`, `..` and a final slash. Only a symbolic link before `..` is
+/// resolved. An empty `directory` stays empty.
+[[nodiscard]] std::string normalize_directory(const std::string& directory);
+
 }  // namespace nudge

@@ -7,6 +7,7 @@ same argument found no directory. The link may lead to another file system, so t
 **Cause.** `format_directory_setting` applies `lexically_normal`, which removes `link/..` without following the link.
 The client commands leave the path to the kernel.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `normalize_directory` resolves a symbolic link that precedes `..`, and no other: the stored path must stay valid
+on hosts where a link has another target. It replaces two copies of the former rule.
 
-**Test.** `test_archive_path_leaves_a_symbolic_link_as_the_kernel_does`, which is expected to fail.
+**Test.** `test_archive_path_leaves_a_symbolic_link_as_the_kernel_does`.

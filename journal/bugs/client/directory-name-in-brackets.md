@@ -6,6 +6,6 @@ original's steps, and exited with 0. `verify --archive '[a,b]'` looked for a dir
 **Cause.** CLI11 takes a value in brackets for a list if the option accepts several values. `series --name` turns that
 off, but the options for lists of directories do not.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `add_common_checks` turns it off for every option of several values, so a new option cannot bring the fault back.
 
-**Test.** `test_prune_of_a_name_in_brackets_leaves_the_other_directory`, which is expected to fail.
+**Test.** `test_prune_of_a_name_in_brackets_leaves_the_other_directory`.
