@@ -43,3 +43,4 @@ the first 150 seeds of `fault_campaign --marked-steps` (or the archive's writer 
 ## The schedule
 
 `TimeSchedule` lengthens a step by up to 1e-9 of its dt to reach an event. Without that, ten steps of 0.03 end just before 0.3, and a step of 5e-17 follows.
+That tolerance [has since been replaced](bugs/particles/schedule-skipped-outputs.md).

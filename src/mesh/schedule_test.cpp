@@ -58,6 +58,41 @@ TEST_F(MarkedSteps, RoundingLeavesNoTinyStep) {
   EXPECT_EQ(times.back(), 0.9);
 }
 
+TEST_F(MarkedSteps, ScheduleRefusesATimestepThatPassesAnEvent) {
+  simulation.add_control(
+      [this](Control& control) { TimeSchedule{.output_interval = 1}.advance_time(control, time, 0.3); });
+  EXPECT_THAT([this] { return list_commits(4); }, testing::ThrowsMessage<Error>(testing::HasSubstr("limit_dt")));
+}
+
+TEST(TimeSchedule, ReachesEachEventOnceWithoutATinyStep) {
+  struct Case {
+    double start_time, output_interval, dt;
+    std::size_t event_count;
+    std::uint64_t steps_per_event;
+  };
+  for (const Case& input :
+       {Case{0, 1e-4, 1e-8, 2, 10000}, Case{32, 0.5, 1e-3, 8, 500}, Case{3, 1e-7, 3e-8, 20, 4},
+        Case{0.3, 0.1, 0.01, 9, 10}, Case{-0.3, 0.1, 0.01, 6, 10}, Case{1e6, 1e-3, 1e-5, 20, 100}}) {
+    SCOPED_TRACE(input.start_time);
+    const TimeSchedule schedule{input.start_time + static_cast<double>(input.event_count) * input.output_interval,
+                                input.output_interval};
+    Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 2});
+    const Scalar time = simulation.add_scalar("time", input.start_time);
+    simulation.set_initializer([](Region&) {});
+    simulation.add_control([&](Control& control) {
+      schedule.advance_time(control, time, schedule.limit_dt(control.get_scalar(time), input.dt));
+    });
+    std::vector<std::uint64_t> steps;
+    const auto add_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& /*records*/) {
+      steps.push_back(commit.step.value);
+    };
+    run_reference(simulation, {.final_step = {30000}, .commit_interval = 30000, .on_step = add_step});
+    ASSERT_EQ(steps.size(), input.event_count);
+    for (std::size_t index = 0; index < steps.size(); ++index)
+      EXPECT_EQ(steps[index], (index + 1) * input.steps_per_event);
+  }
+}
+
 TEST_F(MarkedSteps, StepCountStillEndsTheRun) {
   add_clock({.stop_time = 10}, 1);
   EXPECT_THAT(list_commits(3), ElementsAre(Pair(3, StepMark::kNone)));
