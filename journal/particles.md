@@ -29,6 +29,7 @@ their ghost width doubles with each finer neighbor on the way to a corner.
 Clouds of two widths overlap unevenly at a face between levels: of evenly spread particles, a coarse cell gives away 1/8
 of its mass and gets back 1/16, an error of 6% at any resolution. AMReX copies particles to the other level for this.
 Here a cloud does not cross such a face, which is exact for an even density and of first order otherwise.
+Corners and volume weights [need more](bugs/particles/uneven-deposits.md).
 
 ## Ids and random numbers
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "nudge/mesh_kernel.h"
+#include "nudge/mesh_particle_members.h"
 #include "nudge/mesh_random.h"
 
 namespace nudge::mesh {
@@ -71,12 +72,10 @@ template <typename Type, typename Member>
     }
   }())>;
   static_assert(std::is_arithmetic_v<Element> && sizeof(Element) <= 8, "an attribute is a number or an array of them");
-  const char kind = std::is_floating_point_v<Element> ? 'f' : std::is_signed_v<Element> ? 'i' : 'u';
   const Type particle{};
   const auto offset = reinterpret_cast<const char*>(&(particle.*member)) - reinterpret_cast<const char*>(&particle);
   // NOLINTNEXTLINE(bugprone-sizeof-expression): the member may be one element.
-  return {name, kind + std::to_string(sizeof(Element)), sizeof(Member) / sizeof(Element),
-          static_cast<std::size_t>(offset)};
+  return {name, get_type_code<Element>(), sizeof(Member) / sizeof(Element), static_cast<std::size_t>(offset)};
 }
 
 }  // namespace detail
@@ -108,8 +107,9 @@ namespace detail {
 /// ParticleOptions without the type. A particle is passed as a pointer to its bytes.
 struct SpeciesOptions {
   std::size_t size_bytes = 0;
-  std::vector<MemberLayout> members;  ///< The position, the id, and the attributes.
-  /// Zero in the padding bytes and 0xff elsewhere. Empty if the compiler cannot tell.
+  std::vector<MemberLayout> members;      ///< The position, the id, and the attributes.
+  std::vector<std::string> member_types;  ///< See append_member_types.
+  /// Zero in the padding bits and one elsewhere. Empty if the compiler cannot tell.
   std::vector<std::byte> value_mask;
   std::function<ParticleFate(std::byte*, const FaceCrossing&)> wall;
   std::function<ParticleFate(std::byte*, const FaceCrossing&)> connection;
@@ -122,7 +122,11 @@ template <ParticleType Type>
                         .members = {describe_member("position", &Type::position), describe_member("id", &Type::id)},
                         .seed = options.seed};
   for (const ParticleAttribute<Type>& attribute : options.attributes) erased.members.push_back(attribute.layout);
+  append_member_types<Type>(erased.member_types);
 #if __has_builtin(__builtin_clear_padding)
+  static_assert(has_determinate_bytes<Type>(),
+                "a particle must hold no pointer, union, std::optional or std::variant, whose bytes would differ "
+                "between runs; use a number for each alternative, and one that tells which is in use");
   erased.value_mask.assign(sizeof(Type), std::byte{0xff});
   __builtin_clear_padding(reinterpret_cast<Type*>(erased.value_mask.data()));
 #endif

@@ -3,11 +3,13 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 
 #include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
 
+class CloudDeposits;
 struct FieldSpec;
 
 namespace detail {
@@ -18,6 +20,9 @@ template <std::size_t Size>
   static_assert(Size == 2 || Size == 3, "a position has 2 or 3 coordinates");
   return {position[0], position[1], Size == 3 ? position[Size - 1] : 0};
 }
+
+/// For a position with 2 coordinates on a 3D mesh.
+[[noreturn]] void throw_position_size_error();
 
 /// A dense array of a field with its ghost cells, as a grid of points.
 struct PointGrid {
@@ -50,6 +55,13 @@ struct PointGrid {
     return stencil.index[0] + stencil.index[1] * row_stride + stencil.index[2] * plane_stride +
            component * component_stride;
   }
+  /// Throws Error if a position with `Size` coordinates is too short.
+  template <std::size_t Size>
+  [[nodiscard, gnu::always_inline]] bool has_third_axis() const {
+    if (Size == 2 && is_3d) [[unlikely]]
+      throw_position_size_error();
+    return Size == 3 && is_3d;
+  }
   [[noreturn]] void throw_access_error(double x, double y, double z, int component) const;
 
   Point first_point{};
@@ -65,6 +77,36 @@ struct PointGrid {
   const FieldSpec* field = nullptr;
 };
 
+/// What changes the linear weights of a deposit.
+struct CloudRules {
+  /// Bit 2 * axis is set if the stencil reaches beyond the lower face of the patch, and the next bit for the upper one.
+  template <int DimensionCount>
+  [[nodiscard, gnu::always_inline]] unsigned find_crossed_faces(const PointGrid::Stencil& stencil) const {
+    unsigned faces = 0;
+#pragma GCC unroll 3
+    for (int axis = 0; axis < DimensionCount; ++axis) {
+      faces |= unsigned{stencil.index[axis] <= lower_face_index} << 2 * axis;
+      faces |= unsigned{stencil.index[axis] >= upper_face_indices[axis]} << (2 * axis + 1);
+    }
+    return faces;
+  }
+  /// One value per axis. Needs weight_corrections.
+  [[nodiscard, gnu::always_inline]] const double* get_corrections(const PointGrid::Stencil& stencil) const {
+    return weight_corrections + stencil.index[0] * correction_strides[0] + stencil.index[1] * correction_strides[1] +
+           stencil.index[2] * correction_strides[2];
+  }
+  [[nodiscard, gnu::always_inline]] static double correct_fraction(double fraction, double correction) {
+    return fraction + correction * fraction * (1 - fraction);
+  }
+
+  std::ptrdiff_t lower_face_index = 0;  ///< Of the grid points just below a face of the patch.
+  std::array<std::ptrdiff_t, 3> upper_face_indices{};
+  /// Bit n is set if a cloud for which find_crossed_faces gives n depends on the levels of other patches.
+  std::uint64_t level_dependent_faces = 0;
+  const double* weight_corrections = nullptr;  ///< Null without a volume_weight.
+  std::array<std::ptrdiff_t, 3> correction_strides{};
+};
+
 }  // namespace detail
 
 /// The values of a field between the centers of its cells or faces. Valid until the kernel returns.
@@ -77,7 +119,7 @@ class FieldInterpolator {
   [[nodiscard, gnu::always_inline]] double operator()(const std::array<double, Size>& position,
                                                       int component = 0) const {
     const Point point = detail::extend_position(position);
-    return Size == 3 && grid_.is_3d ? interpolate<3>(point, component) : interpolate<2>(point, component);
+    return grid_.has_third_axis<Size>() ? interpolate<3>(point, component) : interpolate<2>(point, component);
   }
 
  private:
@@ -102,18 +144,16 @@ class FieldInterpolator {
 /// Collects amounts, such as masses, which the library turns into densities. Valid until the kernel returns.
 class DepositView {
  public:
-  /// By axis and side: the index of the points below a face to another level, or -1.
-  using LevelFaces = std::array<std::array<std::ptrdiff_t, 2>, 3>;
-
-  DepositView(const detail::PointGrid& grid, const LevelFaces& level_faces, double* amounts)
-      : grid_(grid), level_faces_(level_faces), amounts_(amounts) {}
+  DepositView(const detail::PointGrid& grid, const detail::CloudRules& rules, double* amounts, CloudDeposits& clouds)
+      : grid_(grid), rules_(rules), amounts_(amounts), clouds_(&clouds) {}
 
   /// Shares `amount` among the cells around `position` with linear weights (cloud in cell). Throws Error if `position`
   /// is over ghost_width - 1/2 cells outside the patch.
   template <std::size_t Size>
   [[gnu::always_inline]] void add(const std::array<double, Size>& position, double amount, int component = 0) const {
     const Point point = detail::extend_position(position);
-    Size == 3 && grid_.is_3d ? share_amount<3>(point, amount, component) : share_amount<2>(point, amount, component);
+    grid_.has_third_axis<Size>() ? share_amount<3>(point, amount, component)
+                                 : share_amount<2>(point, amount, component);
   }
   /// Gives `amount` to one cell or ghost cell.
   [[gnu::always_inline]] void add_to_cell(const Index& cell, double amount, int component = 0) const {
@@ -134,11 +174,14 @@ class DepositView {
   template <int DimensionCount>
   [[gnu::always_inline]] void share_amount(const Point& position, double amount, int component) const {
     auto stencil = grid_.find_stencil<DimensionCount>(position, component);
-    // Clouds of two widths would overlap unevenly, so none extends across a face between levels.
+    if (rules_.level_dependent_faces != 0 &&
+        (rules_.level_dependent_faces >> rules_.find_crossed_faces<DimensionCount>(stencil) & 1U) != 0) [[unlikely]]
+      return share_between_levels(*clouds_, position[0], position[1], position[2], amount, component);
+    if (rules_.weight_corrections != nullptr) {
+      const double* corrections = rules_.get_corrections(stencil);
 #pragma GCC unroll 3
-    for (int axis = 0; axis < DimensionCount; ++axis) {
-      if (stencil.index[axis] == level_faces_[axis][0] || stencil.index[axis] == level_faces_[axis][1]) [[unlikely]]
-        stencil.fraction[axis] = stencil.fraction[axis] < 0.5 ? 0 : 1;
+      for (int axis = 0; axis < DimensionCount; ++axis)
+        stencil.fraction[axis] = detail::CloudRules::correct_fraction(stencil.fraction[axis], corrections[axis]);
     }
     const auto add_to_row = [&](double* row, double part) __attribute__((always_inline)) {
       const double upper_part = stencil.fraction[0] * part;
@@ -156,11 +199,14 @@ class DepositView {
     add_to_plane(first, amount - upper_part);
     add_to_plane(first + grid_.plane_stride, upper_part);
   }
+  [[gnu::cold]] static void share_between_levels(CloudDeposits& clouds, double x, double y, double z, double amount,
+                                                 int component);
   [[noreturn]] void throw_cell_error(int i, int j, int k, int component) const;
 
   detail::PointGrid grid_;
-  LevelFaces level_faces_;
+  detail::CloudRules rules_;
   double* amounts_;
+  CloudDeposits* clouds_;
 };
 
 }  // namespace nudge::mesh

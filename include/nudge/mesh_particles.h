@@ -76,14 +76,16 @@ class ParticleRegion : public GlobalState {
   void for_each_cell(Function&& function) const {
     if (get_task_index() == 0) Box{{}, get_geometry().patch_shape}.for_each_index(function);
   }
-  /// True in exactly one patch for each position in the domain.
+  /// True in exactly one patch for each position in the domain. On a wall between two patches, that is the upper one.
   template <std::size_t Size>
   [[nodiscard]] bool contains_position(const std::array<double, Size>& position) const {
-    return bounds_.contains_position(position);
+    check_position_size(Size);
+    return exclusive_bounds_.contains_position(position);
   }
   /// The cell or ghost cell that holds `position`.
   template <std::size_t Size>
   [[nodiscard]] Index find_cell(const std::array<double, Size>& position) const {
+    check_position_size(Size);
     const Point point = detail::extend_position(position);
     Index cell{};
     for (int axis = 0; axis < 3; ++axis) {
@@ -148,14 +150,19 @@ class ParticleRegion : public GlobalState {
  protected:
   ~ParticleRegion() = default;
 
-  void set_bounds(const detail::PositionBox& bounds, const PatchGeometry& geometry) {
+  void set_bounds(const detail::PositionBox& bounds, const detail::PositionBox& exclusive_bounds,
+                  const PatchGeometry& geometry) {
     bounds_ = bounds;
+    exclusive_bounds_ = exclusive_bounds;
     for (int axis = 0; axis < geometry.dimension_count; ++axis) inverse_cell_size_[axis] = 1 / geometry.cell_size[axis];
     cell_counts_ = geometry.patch_shape;
   }
   [[nodiscard]] const detail::PositionBox& get_bounds() const { return bounds_; }
 
  private:
+  void check_position_size(std::size_t coordinate_count) const {
+    if (coordinate_count == 2 && inverse_cell_size_[2] != 0) detail::throw_position_size_error();
+  }
   [[nodiscard]] virtual ConstBytes get_particle_bytes(std::uint32_t species) const = 0;
   [[nodiscard]] virtual RandomStream create_particle_stream(std::uint32_t species) const = 0;
   [[nodiscard]] virtual RandomStream& get_task_stream(std::uint32_t species) = 0;
@@ -165,8 +172,9 @@ class ParticleRegion : public GlobalState {
   virtual void end_update(std::uint32_t species, std::size_t resident_count) = 0;
   virtual ParticleId add_particle(std::uint32_t species, const void* particle) = 0;
 
-  detail::PositionBox bounds_;
-  Point inverse_cell_size_{};  ///< 0 along axis 2 of a 2D mesh.
+  detail::PositionBox bounds_;            ///< Of the patch's particles, which may lie on each of its walls.
+  detail::PositionBox exclusive_bounds_;  ///< Without the positions that another patch has too.
+  Point inverse_cell_size_{};             ///< 0 along axis 2 of a 2D mesh.
   Index cell_counts_{};
 };
 

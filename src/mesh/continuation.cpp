@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "mesh/field_data.h"
 #include "mesh/patch_stage.h"
 #include "mesh/stored_layout.h"
 
@@ -38,13 +39,22 @@ bool has_form_of_gather_tree(ConstBytes bytes) {
          words[1] <= kMaxTreeCount;
 }
 
+/// True if `program` has setup steps, and they are not those of the source.
+bool has_other_setup(const Program& program, const Configuration& former) {
+  if (program.count_setup_steps() == 0) return false;
+  if (get_entry(former, "amr.refine_initial_state") != "true" || former.contains(kSkippedSetupKey)) return true;
+  if (!program.initial_data) return former.contains("amr.import");
+  return get_entry(former, "amr.import") != program.initial_data->describe_options();
+}
+
 class PatchConverter {
  public:
   PatchConverter(std::shared_ptr<const Program> program, const Configuration& former)
       : program_(std::move(program)),
         former_scalars_(find_stored_indices(former, "amr.scalar.")),
         former_cache_blocks_(find_stored_indices(former, "amr.cache_block.")),
-        reductions_(*program_, former) {
+        reductions_(*program_, former),
+        has_other_setup_(has_other_setup(*program_, former)) {
     for (const auto& data : program_->patch_data) conversions_.push_back(data->plan_conversion(former));
     is_known_block_.set(kPayloadBlock);
     for (const auto& [name, index] : find_stored_indices(former, "amr.field."))
@@ -59,6 +69,11 @@ class PatchConverter {
     const Descriptor stored(former.get_descriptor());
     PatchStage stage(*program_, patch.get_id(), stored.header.location);
     stage.descriptor.set_links(convert_links(stored));
+    // The initializers of new fields and species read them.
+    for (std::size_t index = 0; index < program_->scalars.size(); ++index) {
+      const auto match = former_scalars_.find(program_->scalars[index].name);
+      if (match != former_scalars_.end()) stage.descriptor.scalars[index] = stored.scalars.at(match->second);
+    }
     for (const DataConversion& conversion : conversions_) conversion(former, {stage, patch});
     // They are part of the digest, also in the steps that do not compute them again.
     for (const auto& [name, block] : program_->cache_blocks) {
@@ -66,11 +81,8 @@ class PatchConverter {
       if (match != former_cache_blocks_.end())
         patch.move_block(block, Lifetime::kPersistent, former, static_cast<BlockId>(match->second));
     }
-    for (std::size_t index = 0; index < program_->scalars.size(); ++index) {
-      const auto match = former_scalars_.find(program_->scalars[index].name);
-      if (match != former_scalars_.end()) stage.descriptor.scalars[index] = stored.scalars.at(match->second);
-    }
     reductions_.convert_descriptor(stored, stage.descriptor);
+    if (has_other_setup_) forbid_setup_step(stage.get_cursor());
     stage.descriptor.store_to(patch);
   }
 
@@ -116,6 +128,7 @@ class PatchConverter {
   StoredIndices former_scalars_;
   StoredIndices former_cache_blocks_;
   InheritedReductions reductions_;
+  bool has_other_setup_;
   std::vector<DataConversion> conversions_;
   std::bitset<kMaxBlockCount> is_known_block_;  ///< Of the source, also those that are dropped.
 };

@@ -4,7 +4,8 @@
 #include <array>
 
 #include "graph/patch_state.h"
-#include "mesh/testing/snapshot.h"
+#include "mesh/testing/profiles.h"
+#include "reference/reference.h"
 
 namespace nudge::mesh {
 namespace {
@@ -57,6 +58,35 @@ TEST(MeshContinuation, KeepsTheReductionsOfASubclass) {
   const ParticleSimulation simulation;
   const Continuation::Reductions reductions{{1000, {2.5}}};
   EXPECT_EQ(simulation.plan_continuation(simulation.get_configuration()).convert_reductions(reductions), reductions);
+}
+
+TEST(MeshContinuation, RefusesSetupStepsAfterAnotherInitialState) {
+  const auto create_simulation = [](bool refines_initial_state, bool has_criterion = true) {
+    Simulation<2> simulation(
+        {.root_patches = {2, 1}, .patch_cells = 2, .max_level = 2, .refine_initial_state = refines_initial_state});
+    simulation.set_initializer([](Region&) {});
+    if (has_criterion) simulation.set_refinement_criterion(create_half_space_criterion(0, 0.1));
+    simulation.add_kernel("idle", [](Region&) {});
+    return simulation;
+  };
+  const Simulation<2> target = create_simulation(true);
+  const auto continue_from = [&](const SimulationBase& source, Step step) {
+    ReferenceStart start{step};
+    const auto convert_step = [&](const CommitRecord& commit, const std::vector<PatchRecord>& records) {
+      for (const PatchRecord& record : std::span(records).first(commit.step == step ? records.size() : 0)) {
+        PatchState former(record);
+        target.plan_continuation(source.get_configuration())
+            .convert_patch(former, start.patches.emplace_back(record.patch, record.token));
+      }
+    };
+    run_reference(source, {.final_step = step, .needs_records = [](Step) { return true; }, .on_step = convert_step});
+    run_reference(target, {.final_step = Step{4}}, std::move(start));
+  };
+  for (const Simulation<2>& source : {create_simulation(false), create_simulation(true, false)}) {
+    EXPECT_THAT([&] { continue_from(source, Step{1}); }, ThrowsMessage<Error>(HasSubstr("--from-step of at least 2")));
+    EXPECT_NO_THROW(continue_from(source, Step{2}));
+  }
+  EXPECT_NO_THROW(continue_from(target, Step{1}));
 }
 
 TEST(SimulationCopy, IsRefusedIfItHasLostTheTypeOfASubclass) {

@@ -53,6 +53,8 @@ class FieldData final : public PatchData {
   }
 
   void describe_blocks(Configuration& configuration) const override {
+    if (program_.refines_initial_state() && !program_.criterion && program_.topology.get_options().max_level > 0)
+      configuration[kSkippedSetupKey] = "true";
     for (const Field field : program_.persistent_fields) {
       const FieldSpec& spec = program_.fields[field.index];
       const std::string prefix = fmt::format("amr.field.{}.", field.index);

@@ -107,9 +107,21 @@ void InheritedReductions::convert_descriptor(const Descriptor& stored, Descripto
                               .iterations = {source_schedule_->interval, source_schedule_->setup_step_count}};
 }
 
+void forbid_setup_step(Cursor& cursor) {
+  cursor.has_source_schedule = 1;
+  cursor.attempt = 1;
+}
+
 void plan_inherited_reductions(PatchStage& stage) {
   const Program& program = stage.program;
   const Cursor cursor = std::exchange(stage.get_cursor(), {});
+  if (cursor.attempt != 0 && stage.is_setup_step()) {
+    throw Error(fmt::format(
+        "the steps up to max_level = {0} refine the initial state, but the source of --from has started from another "
+        "one, so they would mix the two; choose a --from-step of at least {0}, or give the source's import and "
+        "refine_initial_state",
+        program.count_setup_steps()));
+  }
   const RegridSchedule source{cursor.iterations[0], cursor.iterations[1]};
   for (std::size_t index = 0; index < program.reductions.size(); ++index) {
     ReductionRound& round = stage.descriptor.reduction_rounds[index];

@@ -32,6 +32,9 @@ class InheritedReductions {
   std::optional<RegridSchedule> source_schedule_;  ///< Set if the schedule or an allowance has changed.
 };
 
+/// Makes plan_inherited_reductions throw Error for a converted patch if its first step is a setup step.
+void forbid_setup_step(Cursor& cursor);
+
 /// Sets the unplanned_regrids of a patch whose cursor has_source_schedule, and clears the cursor. Throws Error if they
 /// depend on options that the source does not record.
 void plan_inherited_reductions(PatchStage& stage);

@@ -6,6 +6,7 @@
 #include "mesh/flux_correction.h"
 #include "mesh/halo.h"
 #include "mesh/kernel_operation.h"
+#include "mesh/particle_operation.h"
 #include "mesh/reductions.h"
 #include "mesh/refinement_buffer.h"
 #include "mesh/region.h"
@@ -150,6 +151,7 @@ class AgreementOperation final : public Operation {
     // subcycle, a coarser neighbor would join only when it has the fluxes of this patch's next substep.
     if (operation.scope.first_correction != kNoOperation || dynamic_cast<const FluxCorrection*>(&operation) != nullptr)
       return false;
+    if (dynamic_cast<const ParticleOperation*>(&operation) != nullptr) return true;
     const auto* kernel = dynamic_cast<const KernelOperation*>(&operation);
     if (kernel != nullptr && kernel->task_kind == TaskKind::kCompute) return true;
     // A temporary input of the criterion's boundary kernels has to be written first.

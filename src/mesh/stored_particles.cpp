@@ -20,6 +20,7 @@ void StoredSpecies::add_to_configuration(Configuration& configuration) const {
   configuration[prefix + "name"] = name;
   configuration[prefix + "size_bytes"] = fmt::to_string(size_bytes);
   configuration[prefix + "members"] = format_members();
+  configuration[prefix + "member_types"] = member_types;
 }
 
 std::vector<StoredSpecies> list_stored_species(const Configuration& configuration) {
@@ -27,6 +28,8 @@ std::vector<StoredSpecies> list_stored_species(const Configuration& configuratio
   for (const auto& [name, block] : find_stored_indices(configuration, "amr.particles.")) {
     const std::string prefix = fmt::format("amr.particles.{}.", block);
     StoredSpecies& species = all_species.emplace_back(StoredSpecies{name, static_cast<BlockId>(block)});
+    if (const auto entry = configuration.find(prefix + "member_types"); entry != configuration.end())
+      species.member_types = entry->second;
     bool is_valid = absl::SimpleAtoi(get_entry(configuration, prefix + "size_bytes"), &species.size_bytes);
     const std::vector<std::string> words = absl::StrSplit(get_entry(configuration, prefix + "members"), ' ');
     for (const std::string& word : words) {

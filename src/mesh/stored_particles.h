@@ -35,6 +35,7 @@ struct StoredSpecies {
   BlockId block = 0;
   std::size_t size_bytes = 0;
   std::vector<detail::MemberLayout> members;  ///< The position, the id, and the attributes.
+  std::string member_types;                   ///< "type:count" for each run of members, named or not. Empty if unknown.
 };
 
 template <typename Byte>

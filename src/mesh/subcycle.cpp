@@ -4,6 +4,8 @@
 // So a patch with finer neighbors first predicts that end: it skips the corrections, and runs those later kernels on
 // which the ghost values depend. It then undoes them, and returns to the first correction.
 //
+// Deposits of particles arrive only when the finer neighbors' substep ends too, so that end has an estimate of them.
+//
 // Exchanges after the start of a substep are in stage_exchange.h, and what they mean for corrections in
 // deferred_corrections.h.
 #include <algorithm>
@@ -11,6 +13,7 @@
 #include "mesh/deferred_corrections.h"
 #include "mesh/flux_correction.h"
 #include "mesh/kernel_operation.h"
+#include "mesh/particle_operation.h"
 #include "mesh/stage_exchange.h"
 
 namespace nudge::mesh {
@@ -34,6 +37,7 @@ class MidpointOperation final : public Operation {
     for (const StageExchange* exchange : stage_exchanges) {
       for (const Field base : exchange->get_bases()) reserve_backup(program, base);
     }
+    request_deposit_estimates(program);
     if (scope.first_correction != kNoOperation) plan_prediction(program);
     task_type_ = program.add_task_type(name, std::bind_front(&MidpointOperation::send_halos, this));
   }
@@ -43,6 +47,8 @@ class MidpointOperation final : public Operation {
   }
 
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
+    if (!estimates_.empty()) builder.add_task(estimate_task_, 0, TaskKind::kCommunication);
+    for (const BlockBackup& block : estimates_) builder.writes(block.current).writes(block.backup);
     builder.add_task(task_type_, 0, TaskKind::kCommunication);
     for (const Field field : fields_) builder.reads(get_current_block(field)).writes(backups_.at(field.index));
     get_exchange(stage).declare_sends(builder);
@@ -51,6 +57,7 @@ class MidpointOperation final : public Operation {
 
   /// Saves the values at the start of the substep.
   void save_fields(const PatchStage& stage, PatchEditor& patch) const {
+    for (const BlockBackup& block : estimates_) patch.resize_block(block.backup, 0, Lifetime::kStep);
     if (stage_exchanges.empty() ? !has_receivers(stage) : !StageExchange::has_receivers(stage)) return;
     for (const Field field : saved_fields_)
       copy_block(patch, get_current_block(field), backups_.at(field.index), Lifetime::kStep);
@@ -63,6 +70,10 @@ class MidpointOperation final : public Operation {
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    for (const BlockBackup& block : estimates_) {
+      if (has_tasks(stage))
+        outcome.get_patch().move_block(block.current, block.lifetime, outcome.get_patch(), block.backup);
+    }
     if (std::exchange(stage.get_cursor().is_predicting, 0) == 0) return index + 1;
     for (const BlockBackup& block : predicted_blocks_) {
       copy_block(outcome.get_patch(), block.backup, block.current, block.lifetime);
@@ -107,6 +118,28 @@ class MidpointOperation final : public Operation {
     check_accesses(program, first_kernel);
   }
 
+  void request_deposit_estimates(Program& program) {
+    for (const auto& operation : std::span(program.operations).first(index).subspan(scope.repeat_start)) {
+      auto* particle_kernel = dynamic_cast<ParticleOperation*>(operation.get());
+      for (const Field field : operation->accesses.written_fields) {
+        if (particle_kernel == nullptr || !contains_handle(saved_fields_, field)) continue;
+        const FieldSpec& spec = program.fields[field.index];
+        const BlockId block = program.reserve_block(fmt::format("estimated deposits into '{}'", spec.name));
+        particle_kernel->request_estimate(field, block);
+        if (std::ranges::count(estimates_, block, &BlockBackup::backup) == 0)
+          estimates_.push_back({get_current_block(field), block, spec.lifetime});
+      }
+    }
+    if (estimates_.empty()) return;
+    estimate_task_ = program.add_task_type("add_estimated_deposits", [this](const PatchStage&, TaskContext& task) {
+      for (const BlockBackup& block : estimates_) {
+        double* estimate = view_as<double>(task.write_block(block.backup)).data();
+        for (double& value : view_as<double>(task.write_block(block.current)))
+          value += std::exchange(*estimate++, value);
+      }
+    });
+  }
+
   /// Selects the kernels after the first correction on which saved_fields_ depend, and reserves their backups.
   void plan_prediction(Program& program) {
     const auto add_block = [&](BlockId block, Lifetime lifetime) {
@@ -116,11 +149,26 @@ class MidpointOperation final : public Operation {
     };
     std::vector<Field> needed_fields = saved_fields_;
     bool needs_payload = false;
+    bool needs_particles = false;
+    bool needs_particle_inputs = false;  // From the operations between a particle kernel's padding and that kernel.
+    const auto is_saved = [&](Field field) { return contains_handle(saved_fields_, field); };
     const auto is_needed = [&](Field field) { return contains_handle(needed_fields, field); };
     for (int operation_index = index - 1; operation_index >= scope.first_correction; --operation_index) {
       Operation& operation = *program.operations[operation_index];
       const Accesses& used = operation.accesses;
       const auto* kernel = dynamic_cast<const KernelOperation*>(&operation);
+      if (const auto* particle_kernel = dynamic_cast<const ParticleOperation*>(&operation)) {
+        needs_particle_inputs = needs_particles = needs_particles || std::ranges::any_of(used.written_fields, is_saved);
+        operation.is_skipped_in_prediction = !needs_particles;
+        if (!needs_particles) continue;
+        for (const Field field : used.read_fields) add_handle(needed_fields, field);
+        for (const auto& [block, lifetime] : particle_kernel->list_changed_blocks()) add_block(block, lifetime);
+        continue;
+      }
+      if (needs_particle_inputs) {
+        needs_particle_inputs = kernel == nullptr;
+        if (dynamic_cast<const FluxCorrection*>(&operation) == nullptr) continue;
+      }
       const bool writes_payload = kernel != nullptr && !kernel->payload_windows.empty();
       const bool has_needed_output =
           std::ranges::any_of(used.written_fields, is_needed) || (writes_payload && needs_payload);
@@ -155,7 +203,10 @@ class MidpointOperation final : public Operation {
   std::vector<Field> saved_fields_;           ///< Those, and the bases of the stage exchanges.
   std::map<std::uint32_t, BlockId> backups_;  ///< By field index.
   std::vector<BlockBackup> predicted_blocks_;
+  /// A backup holds the estimated deposits into its field, and in this operation's stage the field without them.
+  std::vector<BlockBackup> estimates_;
   TaskType task_type_ = 0;
+  TaskType estimate_task_ = 0;
 };
 
 class EndSubstepOperation final : public Operation {

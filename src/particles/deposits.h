@@ -19,6 +19,7 @@ struct DepositTarget {
   Field field;
   int ghost_width = 0;
   bool replaces_field = false;
+  std::optional<BlockId> estimate_block;  ///< See ParticleOperation::request_estimate.
 };
 
 /// Adds the `amounts` of the patch's own cells to the field. One that no kernel has written starts as zero.
@@ -30,7 +31,11 @@ void route_ghost_amounts(const PatchStage& stage, const DepositTarget& target, c
 void defer_amounts(const PatchStage& stage, const DepositTarget& target, const double* amounts, Parcel& parcel);
 /// Makes sure that `field` has values.
 OutputView open_deposit_field(const PatchStage& stage, TaskContext& task, Field field);
-/// Shares each deposit among the cells that it overlaps, or else gives it to the nearest ones.
+/// Shares each deposit among the cells that it overlaps, after the transforms of the connections that it has crossed.
 void apply_deposits(const PatchStage& stage, TaskContext& task, std::span<const CellDeposit> deposits);
+/// Adds the patch's own `deposits` into the field of `target` to its estimate_block. Those beyond a face are mirrored
+/// back, in place of the neighbor's.
+void estimate_deposits(const PatchStage& stage, TaskContext& task, const DepositTarget& target,
+                       std::span<const CellDeposit> deposits);
 
 }  // namespace nudge::mesh

@@ -1,7 +1,12 @@
 #include "particles/exchange.h"
 
+#include "particles/waiting_paths.h"
+
 namespace nudge::mesh {
 namespace {
+
+/// A message's tag has 3 bits for it beside the round, and those of the substep.
+constexpr std::uint32_t kMaxContinuationNumber = (8U << kMaxLevel) - 1;
 
 void check_all_arrived(const ParticleOutputs& outputs, const Parcel& remainder) {
   for (const SpeciesData* species : outputs.species) {
@@ -27,7 +32,7 @@ class LaterExchange final : public ExchangeOperation {
 
   void compile(Program& program) override {
     ExchangeOperation::compile(program);
-    if (occasion_ == Occasion::kParticlesInTransit) return;
+    if (occasion_ == Occasion::kParticlesInTransit && !outputs_.has_wide_deposits) return;
     for (const DepositTarget& target : outputs_.deposits) accesses.written_fields.push_back(target.field);
   }
   [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
@@ -36,15 +41,14 @@ class LaterExchange final : public ExchangeOperation {
   }
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
     add_first_round(builder).reads(outputs_.transit_block);
-    for (const SpeciesData* species : list_searched_species()) builder.reads(species->block);
+    for (std::size_t slot = 0; slot < outputs_.species.size() && searches_species(); ++slot)
+      builder.reads(outputs_.species[slot]->block).reads(outputs_.path_blocks[slot]);
     declare_exchange(stage, builder);
   }
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
     if (!has_tasks(stage)) return index + 1;
     plan_further_stage(stage, outcome);
-    if (occasion_ != Occasion::kParticlesInTransit) return index + 1;
-    ++stage.get_cursor().branch_count;
-    return has_tasks(stage) ? index : index + 1;
+    return occasion_ == Occasion::kParticlesInTransit && has_tasks(stage) ? index : index + 1;
   }
 
  private:
@@ -52,27 +56,27 @@ class LaterExchange final : public ExchangeOperation {
 
   [[nodiscard]] ExchangePlan get_plan(const PatchStage& stage) const override {
     ExchangePlan plan{count_usual_rounds(stage.program), select_face_links(stage), occasion_ != Occasion::kSubstepEnd};
-    if (occasion_ == Occasion::kParticlesInTransit)
-      plan.round_count = static_cast<int>(stage.descriptor.operation_state.front());
+    if (occasion_ == Occasion::kParticlesInTransit) {
+      plan.round_count = static_cast<int>(stage.descriptor.operation_state[0]);
+      plan.continuation_number = static_cast<std::uint32_t>(stage.descriptor.operation_state[1]);
+    }
     if (!plan.is_final && stage.get_cursor().substep % 2 == 0) plan.links &= ~select_links(stage, &Link::is_coarser);
     return plan;
   }
 
   /// In a subcycle, a patch's block may hold particles outside of it.
-  [[nodiscard]] std::span<const SpeciesData* const> list_searched_species() const {
-    const bool searches = occasion_ != Occasion::kParticlesInTransit && outputs_.moves_particles;
-    return std::span(outputs_.species).first(searches ? outputs_.species.size() : 0);
+  [[nodiscard]] bool searches_species() const {
+    return occasion_ != Occasion::kParticlesInTransit && outputs_.moves_particles;
   }
 
   void route_inputs(const PatchStage& /*stage*/, TaskContext& task, ParticleRouter& router) const override {
     router.route_parcel(task.read_block(outputs_.transit_block), outputs_.species);
-    for (const SpeciesData* species : list_searched_species()) {
-      const ConstBytes particles = get_stored_particles(task.read_block(species->block));
-      for (std::size_t offset = 0; offset < particles.size(); offset += species->size_bytes) {
-        const Point position = species->get_position(&particles[offset]);
-        if (!router.get_faces().get_bounds().contains_position(position))
-          router.route_particle(*species, {position}, &particles[offset]);
-      }
+    for (std::size_t slot = 0; slot < outputs_.species.size() && searches_species(); ++slot) {
+      const SpeciesData& species = *outputs_.species[slot];
+      const ConstBytes particles = get_stored_particles(task.read_block(species.block));
+      const WaitingPaths paths(species, task.read_block(outputs_.path_blocks[slot]));
+      for (const std::size_t offset : paths.find_travelers(particles, router.get_faces().get_bounds()))
+        paths.route_particle(router, species.get_position(&particles[offset]), &particles[offset]);
     }
   }
 
@@ -82,20 +86,25 @@ class LaterExchange final : public ExchangeOperation {
 
   void store_species(const PatchStage& stage, TaskContext& task, const SpeciesData& species,
                      std::vector<ConstBytes> arrivals) const override {
-    const bool was_searched = !list_searched_species().empty();
-    if (arrivals.empty() && !was_searched) return;
+    if (arrivals.empty() && !searches_species()) return;
     const ConstBytes bytes = task.read_block(species.block);
     const ConstBytes particles = get_stored_particles(bytes);
-    const detail::PositionBox bounds = get_position_bounds(stage.program.topology, stage.get_location());
-    std::vector<ByteRange> residents{{0, was_searched ? 0 : particles.size()}};
-    for (std::size_t offset = 0; was_searched && offset < particles.size(); offset += species.size_bytes) {
-      if (bounds.contains_position(species.get_position(&particles[offset]))) {
-        residents.back().size += species.size_bytes;
-      } else {
-        residents.push_back({offset + species.size_bytes, 0});
+    std::vector<ByteRange> residents{{0, particles.size()}};
+    if (searches_species()) {
+      const WaitingPaths paths(species, task.read_block(outputs_.path_blocks[find_handle(outputs_.species, &species)]));
+      const detail::PositionBox bounds = get_position_bounds(stage.program.topology, stage.get_location());
+      for (const std::size_t offset : paths.find_travelers(particles, bounds)) {
+        residents.back().size = offset - residents.back().offset;
+        residents.push_back({offset + species.size_bytes, particles.size() - offset - species.size_bytes});
       }
     }
     compact_particles(task, species.block, residents, std::move(arrivals), get_id_counter(bytes));
+  }
+
+  [[nodiscard]] std::vector<std::byte> copy_unused_paths(const PatchStage& /*stage*/, const TaskContext& task,
+                                                         std::size_t slot) const override {
+    const ConstBytes records = searches_species() ? ConstBytes() : task.read_block(outputs_.path_blocks[slot]);
+    return {records.begin(), records.end()};
   }
 
   const ParticleOutputs& outputs_;
@@ -135,14 +144,28 @@ LinkSet ExchangeOperation::select_face_links(const PatchStage& stage) {
   return select_links(stage, [&](const Link& link) { return link.is_face() && link.id != stage.id; });
 }
 
+MessageChannel ExchangeOperation::get_channel(const PatchStage& stage, const ExchangePlan& plan, int round) const {
+  const std::uint32_t sequence =
+      stage.get_cursor().get_branch_sequence() | (plan.continuation_number >> kMaxLevel) * kMaxRoundCount | round;
+  if (!scope.is_in_subcycle) return {index, sequence, plan.continuation_number % (1U << kMaxLevel)};
+  // Neighbors on other levels agree on when a substep ends, and not on when it starts.
+  const int finer_level_count = stage.program.topology.get_options().max_level - stage.get_location().level;
+  return {index, sequence, stage.get_substep_time() + (1U << finer_level_count) - 1};
+}
+
+ReductionKey ExchangeOperation::get_reduction_key(const PatchStage& stage, const ExchangePlan& plan) {
+  ReductionKey key = get_private_reduction_key(stage);
+  key.round += std::uint64_t{plan.continuation_number} * kMaxBranchCount << kOperationBitCount;
+  return key;
+}
+
 template <typename Function>
 void ExchangeOperation::for_each_parcel(const PatchStage& stage, const ExchangePlan& plan, int round, bool is_received,
                                         const Function& function) const {
-  // Neighbors on other levels agree on when a substep ends, and not on when it starts.
-  const int finer_level_count = stage.program.topology.get_options().max_level - stage.get_location().level;
-  const std::uint64_t time = scope.is_in_subcycle ? stage.get_substep_time() + (1U << finer_level_count) - 1 : 0;
-  const MessageChannel channel(index, stage.get_cursor().get_branch_sequence() | round, time);
-  function(stage.id, channel.get_tag(), std::optional<std::size_t>());
+  const MessageChannel channel = get_channel(stage, plan, round);
+  // A kernel that a substep predicts runs twice, and uses no link.
+  function(stage.id, channel.get_tag() - 2 * MessageTag{stage.get_cursor().is_predicting},
+           std::optional<std::size_t>());
   for (std::size_t link_index = 0; link_index < stage.get_links().size(); ++link_index) {
     const Link& link = stage.get_links()[link_index];
     if (plan.links[link_index])
@@ -159,19 +182,23 @@ void ExchangeOperation::declare_exchange(const PatchStage& stage, StageBuilder& 
   };
   for (int round = 0; round < plan.round_count; ++round) {
     if (round > 0) {
-      builder.add_task(round_task_, round, TaskKind::kCommunication);
+      builder.add_task(round_task_, round, TaskKind::kCommunication)
+          .sends(stage.id, get_arrival_tag(stage, plan, round - 1));
       declare_receives(round - 1);
     }
     for_each_parcel(stage, plan, round, false, [&](PatchId peer, MessageTag tag, auto) { builder.sends(peer, tag); });
   }
   if (counts_remaining_rounds(plan)) {
-    builder.contributes(get_private_reduction_key(stage).round, ReductionOperator::kMax, Lifetime::kStep);
-    builder.add_task(stage.program.await_task, 0, TaskKind::kCommunication).awaits(get_private_reduction_key(stage));
+    builder.contributes(get_reduction_key(stage, plan).round, ReductionOperator::kMax, Lifetime::kStep);
+    builder.add_task(stage.program.await_task, 0, TaskKind::kCommunication).awaits(get_reduction_key(stage, plan));
   }
   builder.add_task(collect_task_, 0, TaskKind::kCommunication);
   builder.writes(outputs.transit_block);
   for (const Field field : accesses.written_fields) builder.writes(get_current_block(field));
-  for (int round = 0; round < plan.round_count; ++round) declare_receives(round);
+  for (const BlockId block : outputs.path_blocks) builder.writes(block);
+  for (int round = 0; round + 1 < plan.round_count; ++round)
+    builder.receives(stage.id, get_arrival_tag(stage, plan, round));
+  declare_receives(plan.round_count - 1);
   declare_collection(stage, builder);
 }
 
@@ -180,66 +207,98 @@ void ExchangeOperation::run_round(const PatchStage& stage, TaskContext& task) co
   const ExchangePlan plan = get_plan(stage);
   const auto round = static_cast<int>(task.get_argument());
   const bool is_last_round = round + 1 == plan.round_count;
-  ParticleRouter router(stage, plan.links, plan.is_final || !is_last_round);
+  // The stage in which a particle crosses a face depends on the paths of all others.
+  ParticleRouter router(stage, plan.links, plan.continuation_number > 0 ? index - 1 : index);
   if (round == 0) {
     route_inputs(stage, task, router);
   } else {
+    // The parcels can then be released, with their copies of the particles in transit.
+    thread_local Parcel arrivals;
+    arrivals.clear();
     for_each_parcel(stage, plan, round - 1, true, [&](PatchId peer, MessageTag tag, auto) {
-      router.route_parcel(task.receive(peer, tag), outputs.species);
+      const ConstBytes parcel = task.receive(peer, tag);
+      if (parcel.empty()) return;
+      router.route_parcel(parcel, outputs.species);
+      arrivals.append_section(parcel, get_deposit_section(Delivery::kArrived));
+      for (const SpeciesData* species : outputs.species)
+        arrivals.append_section(parcel, get_particle_section(*species, Delivery::kArrived));
     });
+    arrivals.send_to(task, stage.id, get_arrival_tag(stage, plan, round - 1));
   }
   if (outputs.species.empty() && outputs.deposits.empty()) return;
   for_each_parcel(stage, plan, round, false, [&](PatchId peer, MessageTag tag, std::optional<std::size_t> link_index) {
     (link_index ? router.get_link_parcel(*link_index) : router.get_own_parcel()).send_to(task, peer, tag);
   });
   if (is_last_round && counts_remaining_rounds(plan))
-    task.contribute(get_private_reduction_key(stage).round, std::array{router.get_remaining_round_count()});
+    task.contribute(get_reduction_key(stage, plan).round, std::array{router.get_remaining_round_count()});
 }
 
 void ExchangeOperation::collect_arrivals(const PatchStage& stage, TaskContext& task) const {
   const ParticleOutputs& outputs = get_outputs();
   const ExchangePlan plan = get_plan(stage);
   std::vector<ConstBytes> parcels;
+  const auto receive_parcel = [&](PatchId peer, MessageTag tag, auto...) {
+    if (const ConstBytes parcel = task.receive(peer, tag); !parcel.empty()) parcels.push_back(parcel);
+  };
+  for (int round = 0; round + 1 < plan.round_count; ++round)
+    receive_parcel(stage.id, get_arrival_tag(stage, plan, round));
+  for_each_parcel(stage, plan, plan.round_count - 1, true, receive_parcel);
   Parcel remainder;
-  for (int round = 0; round < plan.round_count; ++round) {
-    for_each_parcel(stage, plan, round, true, [&](PatchId peer, MessageTag tag, auto) {
-      const ConstBytes parcel = task.receive(peer, tag);
-      if (parcel.empty()) return;
-      parcels.push_back(parcel);
-      apply_deposits(stage, task, view_as<CellDeposit>(read_section(parcel, get_deposit_section(Delivery::kArrived))));
-      if (round + 1 < plan.round_count) return;
-      const auto keep_section = [&](std::size_t section) {
-        remainder.append_bytes(section, read_section(parcel, section));
-      };
-      for (const SpeciesData* species : outputs.species)
-        keep_section(get_particle_section(*species, Delivery::kInTransit));
-      const std::size_t section = get_deposit_section(Delivery::kInTransit);
-      // Only a wide deposit at a corner between three levels can be left. It lies beside the patch.
-      plan.is_final ? apply_deposits(stage, task, view_as<CellDeposit>(read_section(parcel, section)))
-                    : keep_section(section);
-    });
+  Parcel waiting_particles;
+  for (const ConstBytes parcel : parcels) {
+    apply_deposits(stage, task, view_as<CellDeposit>(read_section(parcel, get_deposit_section(Delivery::kArrived))));
+    const std::size_t section = get_deposit_section(Delivery::kInTransit);
+    // After the last round for a narrow deposit, the nearest cells get what lies beside the patch.
+    plan.is_final && !outputs.has_wide_deposits
+        ? apply_deposits(stage, task, view_as<CellDeposit>(read_section(parcel, section)))
+        : remainder.append_section(parcel, section);
+    for (const SpeciesData* species : outputs.species)
+      (plan.is_final ? remainder : waiting_particles)
+          .append_section(parcel, get_particle_section(*species, Delivery::kInTransit));
   }
   for (const Field field : accesses.written_fields) open_deposit_field(stage, task, field);
   if (outputs.max_crossing_count) check_all_arrived(outputs, remainder);
   remainder.encode_to(task.resize_block(outputs.transit_block, remainder.get_size_bytes(), Lifetime::kStep));
-  for (const SpeciesData* species : outputs.species) {
-    std::vector<ConstBytes> arrivals;
-    for (const ConstBytes parcel : parcels) {
-      const ConstBytes particles = read_section(parcel, get_particle_section(*species, Delivery::kArrived));
-      if (!particles.empty()) arrivals.push_back(particles);
-    }
-    store_species(stage, task, *species, std::move(arrivals));
+  for (std::size_t slot = 0; slot < outputs.species.size(); ++slot) {
+    collect_species(stage, task, slot, parcels,
+                    waiting_particles.get_section(get_particle_section(*outputs.species[slot], Delivery::kInTransit)));
   }
 }
 
+void ExchangeOperation::collect_species(const PatchStage& stage, TaskContext& task, std::size_t slot,
+                                        std::span<const ConstBytes> parcels, ConstBytes waiting_records) const {
+  const ParticleOutputs& outputs = get_outputs();
+  const SpeciesData& species = *outputs.species[slot];
+  std::vector<ConstBytes> arrivals;
+  for (const ConstBytes parcel : parcels) {
+    const ConstBytes particles = read_section(parcel, get_particle_section(species, Delivery::kArrived));
+    if (!particles.empty()) arrivals.push_back(particles);
+  }
+  for_each_record(species, waiting_records,
+                  [&](const TransitRecord& record) { arrivals.emplace_back(record.particle, species.size_bytes); });
+  store_species(stage, task, species, std::move(arrivals));
+  if (outputs.path_blocks.empty()) return;
+  const std::vector<std::byte> unused_records = copy_unused_paths(stage, task, slot);
+  const MutableBytes records =
+      task.resize_block(outputs.path_blocks[slot], unused_records.size() + waiting_records.size(), Lifetime::kStep);
+  std::copy_n(waiting_records.data(), waiting_records.size(),
+              std::copy_n(unused_records.data(), unused_records.size(), records.data()));
+}
+
 void ExchangeOperation::plan_further_stage(PatchStage& stage, const StageOutcome& outcome) const {
+  const ExchangePlan plan = get_plan(stage);
   const double round_count =
-      counts_remaining_rounds(get_plan(stage)) ? outcome.get_reduction(get_private_reduction_key(stage))[0] : 0;
+      counts_remaining_rounds(plan) ? outcome.get_reduction(get_reduction_key(stage, plan))[0] : 0;
   stage.descriptor.operation_state.clear();
+  if (round_count == 0) return;
+  if (plan.continuation_number == kMaxContinuationNumber) {
+    throw Error(
+        fmt::format("the particles of '{}' have not arrived after {} stages; check the wall rule and the timestep",
+                    name, kMaxContinuationNumber));
+  }
   // The estimate is too low where the path meets finer patches, and a round costs less than a stage.
-  if (round_count > 0)
-    stage.descriptor.operation_state.push_back(
-        static_cast<std::uint64_t>(std::min<double>(round_count + 1, kMaxRoundCount)));
+  stage.descriptor.operation_state = {static_cast<std::uint64_t>(std::min<double>(round_count + 1, kMaxRoundCount)),
+                                      plan.continuation_number + 1};
 }
 
 }  // namespace nudge::mesh

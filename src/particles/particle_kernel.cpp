@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "particles/waiting_paths.h"
 #include "solvers/packed_arrays.h"
 
 namespace nudge::mesh {
@@ -9,6 +10,8 @@ namespace {
 
 /// A message's tag has 8 bits for the task.
 constexpr std::uint64_t kMaxParticleTaskCount = 256;
+/// The values of one batch of tasks take at most this, plus twice the size of the patch's particles.
+constexpr std::uint64_t kBatchAllowanceBytes = 8 << 20;
 
 }  // namespace
 
@@ -94,6 +97,9 @@ void ParticleKernel::add_deposit(const DepositTarget& target) {
   for (int axis = 0; axis < spec.dimension_count; ++axis) {
     const int shift = topology.get_options().max_level > 0 ? topology.get_level_shifts()[axis] : 0;
     check_range(spec.name, "the ghost_width of a deposit", target.ghost_width, 0, spec.owned_box.upper[axis] >> shift);
+    // Each step toward a corner can lead to a finer patch.
+    const int finer_level_count = std::min(spec.dimension_count, topology.get_options().max_level);
+    outputs_.has_wide_deposits |= target.ghost_width << finer_level_count * shift > spec.owned_box.upper[axis];
   }
   outputs_.deposits.push_back(target);
   accesses.written_fields.push_back(target.field);
@@ -107,7 +113,27 @@ void ParticleKernel::compile(Program& program) {
     if (declared.access != ParticleAccess::kRead)
       declared.output_block = program.reserve_block(fmt::format("new particles '{}'", declared.species->name));
   }
+  for (std::size_t slot = 0; slot < outputs_.species.size() && scope.is_in_subcycle; ++slot)
+    outputs_.path_blocks.push_back(program.reserve_block(fmt::format("paths of '{}'", outputs_.species[slot]->name)));
   kernel_task_ = program.add_task_type(name, std::bind_front(&ParticleKernel::run_kernel, this));
+  totals_block_ = program.reserve_block("summed deposits");
+  batch_task_ = program.add_task_type(name + ".sum", [this](const PatchStage& stage, TaskContext& task) {
+    const std::size_t size_bytes = count_summed_values(stage) * sizeof(double);
+    add_batch_values(stage, task, static_cast<int>(task.get_argument()),
+                     view_as<double>(task.resize_block(totals_block_, size_bytes, Lifetime::kStep)));
+  });
+}
+
+void ParticleKernel::request_estimate(Field field, BlockId block) {
+  std::ranges::find(outputs_.deposits, field, &DepositTarget::field)->estimate_block = block;
+}
+
+std::vector<std::pair<BlockId, Lifetime>> ParticleKernel::list_changed_blocks() const {
+  std::vector<std::pair<BlockId, Lifetime>> blocks{{outputs_.transit_block, Lifetime::kStep},
+                                                   {padding_.get_block(), Lifetime::kStep}};
+  for (const SpeciesData* species : outputs_.species) blocks.emplace_back(species->block, Lifetime::kPersistent);
+  for (const BlockId block : outputs_.path_blocks) blocks.emplace_back(block, Lifetime::kStep);
+  return blocks;
 }
 
 void ParticleKernel::count_particles(PatchStage& stage, const PatchEditor& patch) const {
@@ -125,6 +151,19 @@ int ParticleKernel::count_tasks(const PatchStage& stage) const {
   return static_cast<int>(std::clamp<std::uint64_t>(task_count, 1, kMaxParticleTaskCount));
 }
 
+int ParticleKernel::count_tasks_per_batch(const PatchStage& stage) const {
+  if (!particles_per_task_) return 1;
+  std::uint64_t allowance_bytes = kBatchAllowanceBytes;
+  for (std::size_t slot = 0; slot < declared_species_.size(); ++slot)
+    allowance_bytes += 2 * get_id_counter_range(stage, slot).offset;
+  const std::uint64_t task_bytes = std::max<std::uint64_t>(count_summed_values(stage), 1) * sizeof(double);
+  return static_cast<int>(std::clamp<std::uint64_t>(allowance_bytes / task_bytes, 2, kMaxParticleTaskCount));
+}
+
+int ParticleKernel::find_batch_start(const PatchStage& stage, int end_task) const {
+  return end_task - 1 - (end_task - 1) % count_tasks_per_batch(stage);
+}
+
 ByteRange ParticleKernel::get_share_range(const PatchStage& stage, std::size_t slot, int task_index) const {
   const int task_count = count_tasks(stage);
   const auto get_offset = [&](int share_index) {
@@ -139,9 +178,10 @@ ByteRange ParticleKernel::get_id_counter_range(const PatchStage& stage, std::siz
 }
 
 /// These take the tags of the operation before this one, which has no tasks.
-MessageTag ParticleKernel::get_task_tag(const PatchStage& stage, int task_index, std::size_t message) const {
+MessageTag ParticleKernel::get_task_tag(const PatchStage& stage, int task_index, TaskMessage message) const {
   const std::uint32_t sequence = stage.get_cursor().get_branch_sequence() | task_index;
-  return MessageChannel(index - 1, sequence, stage.get_substep_time()).get_tag() - message;
+  return MessageChannel(index - 1, sequence, stage.get_substep_time()).get_tag() - message -
+         MessageTag{kTaskMessageCount} * stage.get_cursor().is_predicting;
 }
 
 std::size_t ParticleKernel::count_summed_values(const PatchStage& stage) const {
@@ -152,19 +192,37 @@ std::size_t ParticleKernel::count_summed_values(const PatchStage& stage) const {
 
 void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const int task_count = count_tasks(stage);
-  for (int task_index = 0; task_index < task_count; ++task_index) declare_kernel_task(stage, builder, task_index);
-  add_first_round(builder);
+  const int batch_size = count_tasks_per_batch(stage);
   for (int task_index = 0; task_index < task_count; ++task_index) {
-    for (const TaskMessage output : {kParcel, kSummary})
-      builder.receives(stage.id, get_task_tag(stage, task_index, output));
+    if (task_index > 0 && task_index % batch_size == 0) {
+      builder.add_task(batch_task_, task_index, TaskKind::kCommunication);
+      builder.writes(totals_block_).writes(program_.ordering_block);
+      declare_batch_values(stage, builder, task_index);
+    }
+    declare_kernel_task(stage, builder, task_index);
+    if (task_index >= batch_size) builder.reads(program_.ordering_block);
   }
+  add_first_round(builder);
+  if (task_count > batch_size) builder.reads(totals_block_);
+  declare_batch_values(stage, builder, task_count);
+  for (int task_index = 0; task_index < task_count; ++task_index)
+    builder.receives(stage.id, get_task_tag(stage, task_index, kParcel));
   declare_contributions(stage, builder);
   if (scope.is_in_subcycle) {
     builder.reads(outputs_.transit_block);
+    for (const BlockId block : outputs_.path_blocks) builder.reads(block);
+    for (const DepositTarget& target : outputs_.deposits) {
+      if (estimates_deposits(stage, target)) builder.writes(target.estimate_block.value());
+    }
   } else {
     for (const Field field : accesses.written_fields) builder.writes(get_current_block(field));
   }
   declare_exchange(stage, builder);
+}
+
+void ParticleKernel::declare_batch_values(const PatchStage& stage, StageBuilder& builder, int end_task) const {
+  for (int task_index = find_batch_start(stage, end_task); task_index < end_task; ++task_index)
+    builder.receives(stage.id, get_task_tag(stage, task_index, kValues));
 }
 
 void ParticleKernel::declare_kernel_task(const PatchStage& stage, StageBuilder& builder, int task_index) const {
@@ -175,7 +233,7 @@ void ParticleKernel::declare_kernel_task(const PatchStage& stage, StageBuilder& 
     builder.reads(species->block, share).reads(species->block, get_id_counter_range(stage, slot));
     if (access != ParticleAccess::kRead) builder.writes_disjoint(output_block, share);
   }
-  for (const TaskMessage output : {kParcel, kSummary}) builder.sends(stage.id, get_task_tag(stage, task_index, output));
+  for (const TaskMessage output : {kParcel, kValues}) builder.sends(stage.id, get_task_tag(stage, task_index, output));
   if (!padding_.accesses.halo_fields.empty()) builder.reads(padding_.get_block());
   for (const Field field : accesses.read_fields) {
     if (!contains_handle(padding_.accesses.halo_fields, field)) builder.reads(get_current_block(field));
@@ -193,7 +251,7 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
     const auto& [species, access, output_block] = declared_species_[slot];
     const ByteRange range = get_share_range(stage, slot, task_index);
     const std::uint64_t id_counter = get_id_counter(task.read_block(species->block, get_id_counter_range(stage, slot)));
-    const ParticleIdSource ids(stage, id_counter + task_index, task_count);
+    const ParticleIdSource ids(stage, id_counter, task_index, task_count);
     auto& share = region.add_species({*species, access, task.read_block(species->block, range), ids});
     if (access != ParticleAccess::kRead) share.residents = task.write_block(output_block, range);
   }
@@ -205,11 +263,9 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
                          : view_field(program_.fields[field.index], task.read_block(get_current_block(field))).origin,
                      has_ghosts);
   }
-  const std::size_t header_bytes = declared_species_.size() * sizeof(SpeciesSummary);
-  const MutableBytes summary = task.send(stage.id, get_task_tag(stage, task_index, kSummary),
-                                         header_bytes + count_summed_values(stage) * sizeof(double));
-  std::fill_n(summary.data(), summary.size(), std::byte{});
-  std::span<double> values = view_as<double>(summary.subspan(header_bytes));
+  std::span<double> values = view_as<double>(
+      task.send(stage.id, get_task_tag(stage, task_index, kValues), count_summed_values(stage) * sizeof(double)));
+  std::ranges::fill(values, 0.0);
   thread_local std::vector<double> identities;
   reset_contributions(stage, identities);
   std::ranges::copy(identities, values.begin());
@@ -219,30 +275,28 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
 
   function_(region);
 
-  for (std::size_t slot = 0; const auto& share : region.get_shares()) {
+  region.finish_deposits();
+  for (const auto& share : region.get_shares()) {
     if (share.access != ParticleAccess::kRead && !share.resident_bytes)
       std::copy_n(share.particles.data(), share.particles.size(), share.residents.data());
-    view_as<SpeciesSummary>(summary)[slot++] = {share.resident_bytes.value_or(share.particles.size()),
-                                                share.ids.get_end_counter()};
+    const SpeciesSummary summary{share.resident_bytes.value_or(share.particles.size()), share.ids.get_end_counter()};
+    parcel.append_bytes(kSummarySection, as_bytes(std::span(&summary, 1)));
   }
   parcel.send_to(task, stage.id, get_task_tag(stage, task_index, kParcel));
 }
 
-std::span<double> ParticleKernel::combine_summaries(const PatchStage& stage, const TaskContext& task) const {
-  const auto receive_values = [&](int task_index) {
-    return view_as<double>(task.receive(stage.id, get_task_tag(stage, task_index, kSummary))
-                               .subspan(declared_species_.size() * sizeof(SpeciesSummary)));
-  };
-  thread_local std::vector<double> totals;
-  const std::span<const double> first_values = receive_values(0);
-  totals.assign(first_values.begin(), first_values.end());
-  for (int task_index = 1; task_index < count_tasks(stage); ++task_index) {
-    const std::span<const double> values = receive_values(task_index);
+void ParticleKernel::add_batch_values(const PatchStage& stage, const TaskContext& task, int end_task,
+                                      std::span<double> totals) const {
+  for (int task_index = find_batch_start(stage, end_task); task_index < end_task; ++task_index) {
+    const auto values = view_as<double>(task.receive(stage.id, get_task_tag(stage, task_index, kValues)));
+    if (task_index == 0) {
+      std::ranges::copy(values, totals.begin());
+      continue;
+    }
     combine_contributions(stage, values, totals);
     for (std::size_t offset = count_contributed_values(stage); offset < totals.size(); ++offset)
       totals[offset] += values[offset];
   }
-  return totals;
 }
 
 ParticleKernel::ExchangePlan ParticleKernel::get_plan(const PatchStage& stage) const {
@@ -250,31 +304,67 @@ ParticleKernel::ExchangePlan ParticleKernel::get_plan(const PatchStage& stage) c
   return {count_usual_rounds(program_), select_face_links(stage)};
 }
 
-void ParticleKernel::route_inputs(const PatchStage& stage, TaskContext& task, ParticleRouter& router) const {
-  std::span<double> values = combine_summaries(stage, task);
-  submit_contributions(stage, task, take_prefix(values, count_contributed_values(stage)));
-  if (scope.is_in_subcycle) {
-    const std::size_t section = get_deposit_section(Delivery::kInTransit);
-    router.get_own_parcel().append_bytes(section, read_section(task.read_block(outputs_.transit_block), section));
-  }
+void ParticleKernel::defer_deposits(const PatchStage& stage, TaskContext& task, std::span<double> amounts,
+                                    Parcel& parcel) const {
+  const std::size_t section = get_deposit_section(Delivery::kInTransit);
+  parcel.append_section(task.read_block(outputs_.transit_block), section);
+  const std::size_t former_bytes = parcel.get_section(section).size();
+  for (const DepositTarget& target : outputs_.deposits)
+    defer_amounts(stage, target, take_prefix(amounts, target.count_values(program_)).data(), parcel);
+  for (int task_index = 0; task_index < count_tasks(stage); ++task_index)
+    parcel.append_bytes(section, receive_section(stage, task, task_index, section));
   for (const DepositTarget& target : outputs_.deposits) {
-    const double* amounts = take_prefix(values, target.count_values(program_)).data();
-    if (scope.is_in_subcycle) {
-      defer_amounts(stage, target, amounts, router.get_own_parcel());
-    } else {
+    if (estimates_deposits(stage, target))
+      estimate_deposits(stage, task, target, view_as<CellDeposit>(parcel.get_section(section).subspan(former_bytes)));
+  }
+}
+
+void ParticleKernel::route_inputs(const PatchStage& stage, TaskContext& task, ParticleRouter& router) const {
+  const int task_count = count_tasks(stage);
+  thread_local std::vector<double> totals;
+  totals.resize(count_summed_values(stage));
+  if (find_batch_start(stage, task_count) > 0)
+    std::ranges::copy(view_as<double>(task.read_block(totals_block_)), totals.begin());
+  add_batch_values(stage, task, task_count, totals);
+  std::span<double> values = totals;
+  submit_contributions(stage, task, take_prefix(values, count_contributed_values(stage)));
+  if (!scope.is_in_subcycle) {
+    for (const DepositTarget& target : outputs_.deposits) {
+      const double* amounts = take_prefix(values, target.count_values(program_)).data();
       apply_own_amounts(stage, task, target, amounts);
       route_ghost_amounts(stage, target, amounts, router);
     }
+    for (int task_index = 0; task_index < task_count; ++task_index)
+      router.route_parcel(task.receive(stage.id, get_task_tag(stage, task_index, kParcel)), outputs_.species);
+    return;
   }
+  defer_deposits(stage, task, values, router.get_own_parcel());
+  for (std::size_t slot = 0; slot < outputs_.species.size(); ++slot) {
+    const WaitingPaths paths(*outputs_.species[slot], task.read_block(outputs_.path_blocks[slot]));
+    for_each_emigrant(stage, task, *outputs_.species[slot], [&](const TransitRecord& record) {
+      paths.route_particle(router, record.path.origin, record.particle);
+    });
+  }
+}
+
+void ParticleKernel::for_each_emigrant(const PatchStage& stage, const TaskContext& task, const SpeciesData& species,
+                                       const std::function<void(const TransitRecord&)>& function) const {
+  const std::size_t section = get_particle_section(species, Delivery::kInTransit);
   for (int task_index = 0; task_index < count_tasks(stage); ++task_index)
-    router.route_parcel(task.receive(stage.id, get_task_tag(stage, task_index, kParcel)), outputs_.species);
+    for_each_record(species, receive_section(stage, task, task_index, section), function);
+}
+
+std::vector<std::byte> ParticleKernel::copy_unused_paths(const PatchStage& stage, const TaskContext& task,
+                                                         std::size_t slot) const {
+  WaitingPaths paths(*outputs_.species[slot], task.read_block(outputs_.path_blocks[slot]));
+  for_each_emigrant(stage, task, *outputs_.species[slot],
+                    [&](const TransitRecord& record) { paths.remove_path(record.particle); });
+  return paths.copy_records();
 }
 
 void ParticleKernel::declare_collection(const PatchStage& stage, StageBuilder& builder) const {
-  for (int task_index = 0; task_index < count_tasks(stage); ++task_index) {
-    for (const TaskMessage output : {kParcel, kSummary})
-      builder.receives(stage.id, get_task_tag(stage, task_index, output));
-  }
+  for (int task_index = 0; task_index < count_tasks(stage); ++task_index)
+    builder.receives(stage.id, get_task_tag(stage, task_index, kParcel));
   for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
     const auto& [species, access, output_block] = declared_species_[slot];
     if (access == ParticleAccess::kRead) continue;
@@ -293,20 +383,19 @@ void ParticleKernel::store_species(const PatchStage& stage, TaskContext& task, c
   std::vector<ByteRange> residents;
   std::vector<ConstBytes> additions;
   for (int task_index = 0; task_index < count_tasks(stage); ++task_index) {
-    const auto receive = [&](TaskMessage output) {
-      return task.receive(stage.id, get_task_tag(stage, task_index, output));
-    };
-    const SpeciesSummary& summary = view_as<SpeciesSummary>(receive(kSummary))[slot];
+    const SpeciesSummary& summary =
+        view_as<SpeciesSummary>(receive_section(stage, task, task_index, kSummarySection))[slot];
     id_counter = std::max(id_counter, summary.id_counter);
     residents.push_back({get_share_range(stage, slot, task_index).offset, summary.resident_bytes});
-    additions.push_back(read_section(receive(kParcel), get_particle_section(species, Delivery::kArrived)));
+    additions.push_back(receive_section(stage, task, task_index, get_particle_section(species, Delivery::kArrived)));
   }
   additions.insert(additions.end(), arrivals.begin(), arrivals.end());
   compact_particles(task, declared_species_[slot].output_block, residents, std::move(additions), id_counter);
 }
 
 int ParticleKernel::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
-  outcome.get_patch().resize_block(padding_.get_block(), 0, Lifetime::kStep);
+  for (const BlockId block : {padding_.get_block(), totals_block_})
+    outcome.get_patch().resize_block(block, 0, Lifetime::kStep);
   for (const auto& [species, access, output_block] : declared_species_) {
     if (access != ParticleAccess::kRead)
       outcome.get_patch().move_block(species->block, Lifetime::kPersistent, outcome.get_patch(), output_block);

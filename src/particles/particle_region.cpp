@@ -34,6 +34,10 @@ bool differs_by_rounding(const MeshOptions& options, const Point& left, const Po
 
 }  // namespace
 
+void detail::throw_position_size_error() {
+  throw Error("a position with 2 coordinates was passed on a mesh with 3 axes; pass all 3 coordinates");
+}
+
 void detail::PointGrid::throw_access_error(double x, double y, double z, int component) const {
   check_component(*this, component);
   throw_reach_error(*this, Point{x, y, z}, "position");
@@ -51,7 +55,9 @@ TaskParticles::TaskParticles(const PatchStage& stage, const Operation& operation
       task_index_(task_index),
       is_initializer_(task == nullptr),
       parcel_(parcel) {
-  set_bounds(get_position_bounds(stage.program.topology, stage.get_location()), geometry_);
+  const Topology& topology = stage.program.topology;
+  set_bounds(get_position_bounds(topology, stage.get_location()), get_exclusive_bounds(topology, stage.get_location()),
+             geometry_);
 }
 
 double TaskParticles::get_step_fraction() const {
@@ -115,21 +121,20 @@ FieldInterpolator TaskParticles::interpolate(Field field) const {
   return {create_grid(*rule.field, rule.field->halo_width), values};
 }
 
+void TaskParticles::add_deposit(const DepositTarget& target, double* amounts) {
+  const detail::PointGrid grid = create_grid(get_stage().program.fields[target.field.index], target.ghost_width);
+  deposits_.push_back(std::make_unique<CloudDeposits>(get_stage(), target.field, grid, amounts));
+}
+
 DepositView TaskParticles::deposit(Field field) {
-  const FieldSpec& spec = get_stage().program.fields.at(field.index);
-  const auto entry = std::ranges::find(deposits_, field, [](const auto& deposit) { return deposit.first.field; });
-  if (entry == deposits_.end())
-    throw Error(fmt::format("undeclared access: field '{}' was not declared with adds_to or writes", spec.name));
-  detail::PointGrid grid = create_grid(spec, entry->first.ghost_width);
-  grid.is_deposit = true;
-  DepositView::LevelFaces level_faces{{{-1, -1}, {-1, -1}, {-1, -1}}};
-  for (const Link& link : get_stage().get_links()) {
-    const int axis = link.get_face_axis();
-    if (!link.is_face() || link.level == geometry_.level || spec.level_shifts[axis] == 0) continue;
-    const bool is_upper = link.direction[axis] > 0;
-    level_faces[axis][int{is_upper}] = grid.ghost_width - 1 + (is_upper ? geometry_.patch_shape[axis] : 0);
-  }
-  return {grid, level_faces, entry->second};
+  const auto entry = std::ranges::find(deposits_, field, &CloudDeposits::get_field);
+  if (entry != deposits_.end()) return (*entry)->get_view();
+  throw Error(fmt::format("undeclared access: field '{}' was not declared with adds_to or writes",
+                          get_stage().program.fields.at(field.index).name));
+}
+
+void TaskParticles::finish_deposits() {
+  for (const auto& clouds : deposits_) clouds->add_sparse_amounts(parcel_);
 }
 
 TaskParticles::SpeciesShare& TaskParticles::find_share(std::uint32_t species, bool is_written) const {
@@ -197,11 +202,12 @@ void TaskParticles::pass_on_particle(const SpeciesShare& share, const std::byte*
                             share.species.describe_particle(particle)));
   }
   // A patch keeps a particle outside of it until the substep of the neighbor ends.
-  if (share.access != ParticleAccess::kMove && (!get_operation().scope.is_in_subcycle || contains_position(origin))) {
+  if (share.access != ParticleAccess::kMove &&
+      (!get_operation().scope.is_in_subcycle || get_bounds().contains_position(origin))) {
     throw Error(fmt::format("{} is outside its patch, so the kernel must declare the species with moves, not writes",
                             share.species.describe_particle(particle)));
   }
-  parcel_.add_particle_in_transit(share.species, {origin}, particle);
+  parcel_.add_particle_in_transit(share.species, {{origin}, particle});
 }
 
 void TaskParticles::add_emigrant(std::uint32_t species, const void* particle, const void* former) {
@@ -216,10 +222,10 @@ ParticleId TaskParticles::add_particle(std::uint32_t species, const void* partic
   const ParticleId id = share.ids.issue_id();
   share.species.set_id(bytes, id);
   const Point position = share.species.get_position(bytes);
-  if (!contains_position(position)) {
+  if (!get_bounds().contains_position(position)) {
     const Point nearest = clamp_position(get_bounds(), position);
     if (!differs_by_rounding(get_stage().program.topology.get_options(), position, nearest)) {
-      pass_on_particle(share, bytes, contains_position(nearest) ? nearest : geometry_.lower);
+      pass_on_particle(share, bytes, get_bounds().contains_position(nearest) ? nearest : geometry_.lower);
       return id;
     }
     share.species.set_position(bytes, nearest);
@@ -234,7 +240,7 @@ std::vector<std::byte> run_particle_initializer(const EditedPatch& patch, const 
   static const Operation kOperation("initializer");
   Parcel parcel;
   TaskParticles region(patch.stage, kOperation, nullptr, 0, parcel);
-  const auto& share = region.add_species({species, ParticleAccess::kWrite, {}, {patch.stage, id_counter, 1}});
+  const auto& share = region.add_species({species, ParticleAccess::kWrite, {}, {patch.stage, id_counter, 0, 1}});
   for (const Field field : patch.stage.program.persistent_fields)
     region.add_input(field, view_as<double>(patch.blocks.read_block(get_current_block(field))).data(), false);
   species.initializer(region);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "mesh/index_check.h"
+#include "particles/cloud_deposits.h"
 #include "particles/deposits.h"
 #include "particles/random_streams.h"
 
@@ -31,7 +32,9 @@ class TaskParticles final : public StageGlobals<ParticleRegion, TaskContext> {
   SpeciesShare& add_species(SpeciesShare share) { return shares_.emplace_back(std::move(share)); }
   /// `values` is dense, and includes all ghost cells if `has_ghosts`.
   void add_input(Field field, const double* values, bool has_ghosts);
-  void add_deposit(const DepositTarget& target, double* amounts) { deposits_.emplace_back(target, amounts); }
+  void add_deposit(const DepositTarget& target, double* amounts);
+  /// After the kernel. Adds the deposits that are not in `amounts` to the parcel.
+  void finish_deposits();
   void set_contributions(std::span<double> contributions) { contributions_ = contributions; }
   [[nodiscard]] std::deque<SpeciesShare>& get_shares() { return shares_; }
 
@@ -72,7 +75,7 @@ class TaskParticles final : public StageGlobals<ParticleRegion, TaskContext> {
   Parcel& parcel_;
   mutable std::deque<SpeciesShare> shares_;
   std::vector<FieldInput> inputs_;
-  std::vector<std::pair<DepositTarget, double*>> deposits_;
+  std::vector<std::unique_ptr<CloudDeposits>> deposits_;
   std::span<double> contributions_;
   std::vector<std::byte> particle_;
 };

@@ -37,6 +37,15 @@ detail::PositionBox get_position_bounds(const Topology& topology, const PatchLoc
   return bounds;
 }
 
+detail::PositionBox get_exclusive_bounds(const Topology& topology, const PatchLocation& location) {
+  detail::PositionBox bounds = get_patch_edges(topology, location);
+  for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
+    if (bounds.upper[axis] == topology.get_options().upper[axis] && topology.touches_wall(location, axis, true))
+      bounds.upper[axis] = std::nextafter(bounds.upper[axis], kInfiniteCoordinate);
+  }
+  return bounds;
+}
+
 Point clamp_position(const detail::PositionBox& bounds, Point position) {
   for (int axis = 0; axis < 3; ++axis) {
     if (position[axis] < bounds.lower[axis]) position[axis] = bounds.lower[axis];
@@ -51,9 +60,10 @@ Point PatchFaces::Neighbor::convert_position(Point position) const {
   }
   if (entered_face == own_face) return position;
   double& coordinate = position[side.axis];
+  const bool is_below_face = !side.is_upper && coordinate <= own_face;
   coordinate = entered_face + (coordinate - own_face);
   // Rounding must not leave it before the face.
-  if (!side.is_upper && coordinate >= entered_face) coordinate = std::nextafter(entered_face, -kInfiniteCoordinate);
+  if (is_below_face && coordinate >= entered_face) coordinate = std::nextafter(entered_face, -kInfiniteCoordinate);
   return position;
 }
 

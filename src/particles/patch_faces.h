@@ -9,8 +9,10 @@
 
 namespace nudge::mesh {
 
-/// Each position belongs to one patch, and one on a wall belongs to the patch at that wall.
+/// The positions of the patch's particles. They include those on each of its walls.
 [[nodiscard]] detail::PositionBox get_position_bounds(const Topology& topology, const PatchLocation& location);
+/// Each position is within these bounds of one patch. They omit an upper wall that lies inside the domain.
+[[nodiscard]] detail::PositionBox get_exclusive_bounds(const Topology& topology, const PatchLocation& location);
 /// The position of `bounds` that is nearest to `position`.
 [[nodiscard]] Point clamp_position(const detail::PositionBox& bounds, Point position);
 
@@ -22,7 +24,7 @@ struct PatchSide {
 class PatchFaces {
  public:
   struct Neighbor {
-    /// Converts a position at or beyond the face.
+    /// Converts a position to the neighbor's coordinates.
     [[nodiscard]] Point convert_position(Point position) const;
 
     std::size_t link_index = 0;

@@ -11,7 +11,7 @@ namespace {
 
 /// Each patch on a path costs a round of messages, so a runaway particle would stall the run without these limits.
 constexpr double kMaxPathInDomainLengths = 1000;
-constexpr std::uint64_t kMaxCrossingCount = 1'000'000;
+constexpr std::uint32_t kMaxCrossingCount = 1'000'000;
 
 class CrossingGlobals final : public StageGlobals<GlobalState, TaskContext> {
  public:
@@ -65,11 +65,11 @@ void check_particle_path(const Topology& topology, const SpeciesData& species, c
   }
 }
 
-ParticleRouter::ParticleRouter(const PatchStage& stage, LinkSet open_links, bool tracks_paths)
+ParticleRouter::ParticleRouter(const PatchStage& stage, LinkSet open_links, int stream_operation)
     : stage_(stage),
       faces_(stage),
       open_links_(open_links),
-      tracks_paths_(tracks_paths),
+      stream_operation_(stream_operation),
       parcels_(get_empty_parcels(1 + stage.get_links().size())) {}
 
 void ParticleRouter::route_parcel(ConstBytes parcel, std::span<const SpeciesData* const> all_species) {
@@ -77,9 +77,8 @@ void ParticleRouter::route_parcel(ConstBytes parcel, std::span<const SpeciesData
        view_as<CellDeposit>(read_section(parcel, get_deposit_section(Delivery::kInTransit))))
     route_deposit(deposit);
   for (const SpeciesData* species : all_species) {
-    ConstBytes bytes = read_section(parcel, get_particle_section(*species, Delivery::kInTransit));
-    for (; !bytes.empty(); bytes = bytes.subspan(sizeof(ParticlePath) + species->size_bytes))
-      route_particle(*species, view_as<ParticlePath>(bytes).front(), &bytes[sizeof(ParticlePath)]);
+    for_each_record(*species, read_section(parcel, get_particle_section(*species, Delivery::kInTransit)),
+                    [&](const TransitRecord& record) { route_particle(*species, record); });
   }
 }
 
@@ -114,8 +113,8 @@ ParticleFate ParticleRouter::apply_rule(const SpeciesData& species, bool is_wall
   }
   const ParticleId id = species.get_id(particle);
   const CrossingGlobals globals(stage_);
-  RandomStream random = create_random_stream(stage_, stage_.get_cursor().operation, species, StreamPurpose::kCrossing,
-                                             id, path.crossing_count);
+  RandomStream random =
+      create_random_stream(stage_, stream_operation_, species, StreamPurpose::kCrossing, id, path.crossing_count);
   const FaceCrossing crossing{side.axis, side.is_upper, path.origin, globals, random};
   if ((is_wall ? species.wall : species.connection)(particle, crossing) == ParticleFate::kRemove)
     return ParticleFate::kRemove;
@@ -130,68 +129,151 @@ ParticleFate ParticleRouter::apply_rule(const SpeciesData& species, bool is_wall
   return ParticleFate::kKeep;
 }
 
+ParticleFate ParticleRouter::apply_wall_rule(const SpeciesData& species, PatchSide side, const ParticlePath& path,
+                                             std::byte* particle) {
+  Point position = species.get_position(particle);
+  const std::optional<PatchSide> final_side = faces_.find_side(position, side.axis);
+  if (final_side && final_side->is_upper == side.is_upper) waypoints_.clear();
+  if (waypoints_.empty()) return apply_rule(species, true, side, path, particle);
+  // A later kernel has moved the particle back. The rule gets the waypoint beyond the wall, and the later moves follow.
+  const Point waypoint = waypoints_.front();
+  species.set_position(particle, waypoint);
+  if (apply_rule(species, true, side, path, particle) == ParticleFate::kRemove) return ParticleFate::kRemove;
+  waypoints_.front() = species.get_position(particle);
+  for (int axis = 0; axis < 3; ++axis) {
+    const double distance = waypoints_.front()[axis] - waypoint[axis];
+    for (Point& point : std::span(waypoints_).subspan(1)) point[axis] += distance;
+    position[axis] += distance;
+  }
+  species.set_position(particle, position);
+  return ParticleFate::kKeep;
+}
+
 Point ParticleRouter::cross_face(const SpeciesData& species, const PatchFaces::Neighbor& neighbor, ParticlePath& path,
-                                 std::byte* particle) const {
+                                 std::byte* particle) {
   if (neighbor.connection != nullptr && species.connection)
     std::ignore = apply_rule(species, false, neighbor.side, path, particle);
-  Point position = species.get_position(particle);
-  if (neighbor.connection != nullptr && neighbor.connection->twist_shift) {
-    const double distance = faces_.compute_twist(neighbor, path.origin);
-    for (Point* point : {&position, &path.origin}) (*point)[neighbor.connection->twist_shift->axis] += distance;
-  }
-  path.origin = neighbor.convert_position(path.origin);
-  position = neighbor.convert_position(position);
+  const bool is_twisted = neighbor.connection != nullptr && neighbor.connection->twist_shift;
+  const double distance = is_twisted ? faces_.compute_twist(neighbor, path.origin) : 0;
+  const auto convert_point = [&](Point point) {
+    if (is_twisted) point[neighbor.connection->twist_shift->axis] += distance;
+    return neighbor.convert_position(point);
+  };
+  path.origin = convert_point(path.origin);
+  for (Point& waypoint : waypoints_) waypoint = convert_point(waypoint);
+  const Point position = convert_point(species.get_position(particle));
   species.set_position(particle, position);
   return position;
 }
 
-void ParticleRouter::route_particle(const SpeciesData& species, ParticlePath path, const std::byte* bytes) {
-  particle_.assign(bytes, bytes + species.size_bytes);
+void ParticleRouter::route_particle(const SpeciesData& species, const TransitRecord& record) {
+  particle_.assign(record.particle, record.particle + species.size_bytes);
+  waypoints_.assign(record.waypoints.begin(), record.waypoints.end());
   std::byte* const particle = particle_.data();
-  while (const std::optional<PatchSide> exit = advance_to_exit(path, species.get_position(particle))) {
+  ParticlePath path = record.path;
+  while (true) {
+    const std::optional<PatchSide> exit =
+        advance_to_exit(path, waypoints_.empty() ? species.get_position(particle) : waypoints_.front());
+    if (!exit && waypoints_.empty()) return get_own_parcel().add_particle(species, particle);
+    if (!exit) {
+      path.origin = waypoints_.front();
+      waypoints_.erase(waypoints_.begin());
+      continue;
+    }
+    const PatchFaces::Neighbor* neighbor = faces_.find_neighbor(*exit, path.origin);
+    if (neighbor != nullptr && !is_own_image(*neighbor) && !open_links_[neighbor->link_index])
+      return get_own_parcel().add_particle_in_transit(species, {path, particle, waypoints_});
     if (++path.crossing_count > kMaxCrossingCount) {
       throw Error(fmt::format("{} has not arrived after crossing {} faces; check the wall rule and the timestep",
                               species.describe_particle(particle), kMaxCrossingCount));
     }
-    const PatchFaces::Neighbor* neighbor = faces_.find_neighbor(*exit, path.origin);
     if (neighbor == nullptr) {
-      if (apply_rule(species, true, *exit, path, particle) == ParticleFate::kRemove) return;
+      if (apply_wall_rule(species, *exit, path, particle) == ParticleFate::kRemove) return;
       continue;
     }
-    if (!is_own_image(*neighbor) && !open_links_[neighbor->link_index]) break;
     const Point position = cross_face(species, *neighbor, path, particle);
     if (is_own_image(*neighbor)) continue;
     Parcel& parcel = parcels_[1 + neighbor->link_index];
-    if (!tracks_paths_ || neighbor->bounds.contains_position(position)) return parcel.add_particle(species, particle);
-    remaining_round_count_ = std::max(remaining_round_count_, estimate_round_count(neighbor->bounds, position));
-    return parcel.add_particle_in_transit(species, path, particle);
+    const auto is_in_neighbor = [&](const Point& point) { return neighbor->bounds.contains_position(point); };
+    if (is_in_neighbor(position) && std::ranges::all_of(waypoints_, is_in_neighbor))
+      return parcel.add_particle(species, particle);
+    remaining_round_count_ = std::max({remaining_round_count_, estimate_round_count(neighbor->bounds, position), 1.0});
+    return parcel.add_particle_in_transit(species, {path, particle, waypoints_});
   }
-  get_own_parcel().add_particle(species, particle);
+}
+
+/// The mirrors of a cloud permute the cells around a corner, and so keep an even density, if they act in the patch
+/// that holds the position, and before the cloud changes its level along an unrefined axis. A transform comes last, so
+/// that the patch which applies it lies at its connection.
+std::array<int, 3> ParticleRouter::order_axes(const CellDeposit& deposit) const {
+  const Topology& topology = stage_.program.topology;
+  std::array axes{0, 1, 2};
+  if (deposit.mirrored_axes == 0 && !topology.has_transforms()) return axes;
+  std::ranges::sort(axes, {}, [&](int axis) {
+    const auto has_transform = [&](const Connection& connection) {
+      return connection.axis == axis && connection.transform;
+    };
+    return std::tuple(deposit.mirrored_axes != 0 && topology.get_level_shifts()[axis] == 0,
+                      deposit.mirrored_axes >> axis & 1,
+                      std::ranges::any_of(topology.get_options().connections, has_transform), axis);
+  });
+  return axes;
+}
+
+bool ParticleRouter::split_deposit(const CellDeposit& deposit, int level) {
+  if (level <= deposit.level) return false;
+  const Topology& topology = stage_.program.topology;
+  const Index& level_shifts = topology.get_level_shifts();
+  const auto is_aligned = [&](int axis) {
+    return topology.get_cell_box().upper[axis] % (1 << (level - deposit.level) * level_shifts[axis]) == 0;
+  };
+  if (std::ranges::all_of(std::array{0, 1, 2}, is_aligned)) return false;
+  const Point child_size = topology.get_geometry({}, {deposit.level + 1, {}}).cell_size;
+  const Box children{{}, {1 + level_shifts[0], 1 + level_shifts[1], 1 + level_shifts[2]}};
+  children.for_each_index([&](const Index& index) {
+    CellDeposit child = deposit;
+    ++child.level;
+    child.amount /= static_cast<double>(children.count_indices());
+    for (int axis = 0; axis < 3; ++axis)
+      child.center[axis] += (index[axis] - 0.5 * level_shifts[axis]) * child_size[axis];
+    route_deposit(child);
+  });
+  return true;
+}
+
+void ParticleRouter::cross_face(const PatchFaces::Neighbor& neighbor, CellDeposit& deposit) const {
+  if (neighbor.connection != nullptr && neighbor.connection->twist_shift) {
+    const int axis = neighbor.connection->twist_shift->axis;
+    // In the order of a mirrored deposit, the center may still lie beyond a wall, where the distance is undefined.
+    Point point = deposit.mirrored_axes != 0 ? clamp_position(faces_.get_bounds(), deposit.center) : deposit.center;
+    point[axis] = deposit.center[axis];
+    deposit.twisted_axis = static_cast<std::int8_t>(axis);
+    deposit.center[axis] += faces_.compute_twist(neighbor, point);
+  }
+  if (neighbor.connection != nullptr && neighbor.connection->transform)
+    deposit.transformed_faces |= 1U << (2 * neighbor.side.axis + int{!neighbor.side.is_upper});
+  deposit.center = neighbor.convert_position(deposit.center);
 }
 
 void ParticleRouter::route_deposit(CellDeposit deposit) {
-  for (int axis = 0; axis < 3;) {
-    const std::optional<PatchSide> side = faces_.find_side(deposit.center, axis);
-    if (!side) {
-      ++axis;
-      continue;
+  for (const int axis : order_axes(deposit)) {
+    while (const std::optional<PatchSide> side = faces_.find_side(deposit.center, axis)) {
+      const PatchFaces::Neighbor* neighbor = faces_.find_neighbor(*side, deposit.center);
+      const int level = neighbor != nullptr ? int{stage_.get_links()[neighbor->link_index].level} : 0;
+      if (neighbor == nullptr || ((deposit.mirrored_axes >> axis & 1) != 0 && level != stage_.get_location().level)) {
+        deposit.center[axis] = 2 * faces_.get_face(*side) - deposit.center[axis];
+        continue;
+      }
+      if (!is_own_image(*neighbor) && !open_links_[neighbor->link_index])
+        return get_own_parcel().add_deposit(deposit, Delivery::kInTransit);
+      if (split_deposit(deposit, level)) return;
+      cross_face(*neighbor, deposit);
+      if (is_own_image(*neighbor)) continue;
+      const bool has_arrived = neighbor->bounds.contains_position(deposit.center);
+      if (!has_arrived) remaining_round_count_ = std::max(remaining_round_count_, 1.0);
+      return parcels_[1 + neighbor->link_index].add_deposit(deposit,
+                                                            has_arrived ? Delivery::kArrived : Delivery::kInTransit);
     }
-    const PatchFaces::Neighbor* neighbor = faces_.find_neighbor(*side, deposit.center);
-    if (neighbor == nullptr) {
-      deposit.center[axis] = 2 * faces_.get_face(*side) - deposit.center[axis];
-      continue;
-    }
-    if (!is_own_image(*neighbor) && !open_links_[neighbor->link_index])
-      return get_own_parcel().add_deposit(deposit, Delivery::kInTransit);
-    if (neighbor->connection != nullptr && neighbor->connection->twist_shift) {
-      deposit.twisted_axis = static_cast<std::int8_t>(neighbor->connection->twist_shift->axis);
-      deposit.center[deposit.twisted_axis] += faces_.compute_twist(*neighbor, deposit.center);
-    }
-    deposit.center = neighbor->convert_position(deposit.center);
-    if (is_own_image(*neighbor)) continue;
-    const bool has_arrived = neighbor->bounds.contains_position(deposit.center);
-    return parcels_[1 + neighbor->link_index].add_deposit(deposit,
-                                                          has_arrived ? Delivery::kArrived : Delivery::kInTransit);
   }
   get_own_parcel().add_deposit(deposit, Delivery::kArrived);
 }

@@ -12,6 +12,7 @@ namespace nudge::mesh {
 namespace {
 
 constexpr std::uint64_t kParticleIdLimit = std::uint64_t{1} << 62U;
+constexpr std::uint64_t kSparseIdLimit = kParticleIdLimit / 16;
 
 /// A name becomes a directory or a variable of a plotfile.
 void check_identifier(std::string_view kind, const std::string& name) {
@@ -22,32 +23,73 @@ void check_identifier(std::string_view kind, const std::string& name) {
       kind));
 }
 
+std::size_t get_size_bytes(const detail::MemberLayout& member) {
+  return member.element_count * std::stoul(member.type.substr(1));
+}
+
+/// Each run of equal codes as "type:count".
+std::string format_member_types(const std::vector<std::string>& type_codes) {
+  std::vector<std::string> words;
+  for (auto first = type_codes.begin(); first != type_codes.end();) {
+    const auto last = std::find_if(first, type_codes.end(), [&](const std::string& code) { return code != *first; });
+    words.push_back(fmt::format("{}:{}", *first, last - first));
+    first = last;
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
+/// An attribute may be added or omitted, but a name must keep its bytes, and named bytes their name.
+bool are_conflicting(const detail::MemberLayout& left, const detail::MemberLayout& right) {
+  if (left.name == right.name)
+    return std::tie(left.type, left.element_count, left.offset) !=
+           std::tie(right.type, right.element_count, right.offset);
+  return left.offset < right.offset + get_size_bytes(right) && right.offset < left.offset + get_size_bytes(left);
+}
+
 }  // namespace
 
-ParticleIdSource::ParticleIdSource(const PatchStage& stage, std::uint64_t first_counter, std::uint64_t stride)
-    : next_counter_(first_counter), stride_(stride) {
+ParticleIdSource::ParticleIdSource(const PatchStage& stage, std::uint64_t first_counter, int task_index, int task_count)
+    : task_index_(task_index), task_count_(task_count), next_counter_(first_counter + task_index) {
   const Topology& topology = stage.program.topology;
   const int max_level = topology.get_options().max_level;
   for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
-    const int shift = (max_level - stage.get_location().level) * topology.get_level_shifts()[axis];
-    slot_ += slot_count_ * (static_cast<std::uint64_t>(stage.get_location().position[axis]) << shift);
+    covered_slot_bits_[axis] = (max_level - stage.get_location().level) * topology.get_level_shifts()[axis];
+    slot_strides_[axis] = slot_count_;
+    first_slot_ +=
+        slot_count_ * (static_cast<std::uint64_t>(stage.get_location().position[axis]) << covered_slot_bits_[axis]);
     slot_count_ *= topology.count_patches(max_level, axis);
   }
+  first_dense_counter_ = std::max(first_counter, kSparseIdLimit / slot_count_);
 }
 
 ParticleId ParticleIdSource::issue_id() {
-  if (next_counter_ >= kParticleIdLimit / slot_count_) {
-    throw Error(fmt::format(
-        "a patch and its predecessors have used all their {} particle ids, because max_level allows {} patches that "
-        "share 2^62 ids; lower max_level",
-        kParticleIdLimit / slot_count_, slot_count_));
-  }
+  if (next_counter_ >= first_dense_counter_) return issue_dense_id();
   end_counter_ = next_counter_ + 1;
-  return std::exchange(next_counter_, next_counter_ + stride_) * slot_count_ + slot_;
+  return std::exchange(next_counter_, next_counter_ + task_count_) * slot_count_ + first_slot_;
+}
+
+ParticleId ParticleIdSource::issue_dense_id() {
+  std::uint64_t number = dense_id_count_++;  // Among the ids of all tasks.
+  if (task_count_ > 1) number = task_index_ == 0 ? 2 * number : 2 * (number * (task_count_ - 1) + task_index_) - 1;
+  std::uint64_t slot = first_slot_;
+  for (int axis = 0; axis < 3; ++axis) {
+    slot += slot_strides_[axis] * (number % (std::uint64_t{1} << covered_slot_bits_[axis]));
+    number >>= covered_slot_bits_[axis];
+  }
+  const std::uint64_t counter = first_dense_counter_ + number;
+  if (counter >= kParticleIdLimit / slot_count_) {
+    throw Error(fmt::format(
+        "a patch and its predecessors have used all their particle ids, because max_level allows {} patches that "
+        "share 2^62 ids; continue with --from, and create the new particles in a new species",
+        slot_count_));
+  }
+  end_counter_ = counter + 1;
+  return counter * slot_count_ + slot;
 }
 
 SpeciesData::SpeciesData(const Program& program, std::string species_name, detail::SpeciesOptions options)
-    : StoredSpecies{std::move(species_name), 0, options.size_bytes, std::move(options.members)},
+    : StoredSpecies{std::move(species_name), 0, options.size_bytes, std::move(options.members),
+                    format_member_types(options.member_types)},
       index(list_species(program).size()),
       seed(options.seed),
       wall(std::move(options.wall)),
@@ -59,7 +101,7 @@ SpeciesData::SpeciesData(const Program& program, std::string species_name, detai
   }
   check_members(program, options.value_mask);
   for (std::size_t offset = 0; offset < options.value_mask.size(); ++offset) {
-    if (options.value_mask[offset] == std::byte{}) padding_offsets_.push_back(offset);
+    if (options.value_mask[offset] != std::byte{0xff}) padding_masks_.emplace_back(offset, options.value_mask[offset]);
   }
 }
 
@@ -77,7 +119,7 @@ void SpeciesData::check_members(const Program& program, const std::vector<std::b
                       "need no attribute",
                       member.name, name));
     }
-    named_bytes += member.element_count * std::stoul(member.type.substr(1));
+    named_bytes += get_size_bytes(member);
   }
   if (value_mask.empty() && named_bytes < size_bytes) {
     throw Error(fmt::format(
@@ -146,17 +188,20 @@ DataConversion SpeciesData::plan_conversion(const Configuration& former) const {
   const auto source = std::ranges::find(all_species, name, &StoredSpecies::name);
   if (source == all_species.end())
     return [this](PatchEditor& /*former*/, const EditedPatch& patch) { initialize_patch(patch); };
-  // An attribute may be added or omitted, but one name must keep its bytes.
-  const auto is_moved = [&](const detail::MemberLayout& member) {
-    const auto match = std::ranges::find(source->members, member.name, &detail::MemberLayout::name);
-    return match != source->members.end() && std::tie(match->type, match->element_count, match->offset) !=
-                                                 std::tie(member.type, member.element_count, member.offset);
+  const auto is_changed = [&](const detail::MemberLayout& member) {
+    return std::ranges::any_of(source->members, std::bind_front(are_conflicting, member));
   };
-  if (source->size_bytes != size_bytes || std::ranges::any_of(members, is_moved)) {
+  if (source->size_bytes != size_bytes || std::ranges::any_of(members, is_changed)) {
     throw Error(fmt::format(
         "the particles '{}' have {} bytes with the members '{}' there, and {} bytes with '{}' here. Rename the species "
         "to initialize it anew",
         name, source->size_bytes, source->format_members(), size_bytes, format_members()));
+  }
+  if (!source->member_types.empty() && source->member_types != member_types) {
+    throw Error(fmt::format(
+        "the members of the particles '{}' have the types '{}' there, and '{}' here. Rename the species to initialize "
+        "it anew",
+        name, source->member_types, member_types));
   }
   return [this, source_block = source->block](PatchEditor& former_patch, const EditedPatch& patch) {
     patch.blocks.move_block(block, Lifetime::kPersistent, former_patch, source_block);

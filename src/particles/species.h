@@ -10,11 +10,13 @@ namespace nudge::mesh {
 inline constexpr int kMaxSpeciesCount = 12;
 
 /// Issues the ids of one task. An id is a counter, times the number of patches that the finest level could have, plus
-/// the first of those that the patch covers. A patch inherits the largest counter of its predecessors.
+/// the *slot* of one of those that the patch covers. A patch inherits the largest counter of its predecessors.
+///
+/// At first the tasks take turns at the counters, and use only the first slot. Once that has consumed a sixteenth of
+/// the counters, they use all slots, and task 0, which runs the sources, gets every second id.
 class ParticleIdSource {
  public:
-  /// The task takes every `stride`-th counter from `first_counter` on.
-  ParticleIdSource(const PatchStage& stage, std::uint64_t first_counter, std::uint64_t stride);
+  ParticleIdSource(const PatchStage& stage, std::uint64_t first_counter, int task_index, int task_count);
 
   /// Throws Error if the ids are exhausted.
   [[nodiscard]] ParticleId issue_id();
@@ -22,10 +24,17 @@ class ParticleIdSource {
   [[nodiscard]] std::uint64_t get_end_counter() const { return end_counter_; }
 
  private:
-  std::uint64_t slot_ = 0;
+  [[nodiscard]] ParticleId issue_dense_id();
+
+  std::uint64_t first_slot_ = 0;
   std::uint64_t slot_count_ = 1;
+  std::array<std::uint64_t, 3> slot_strides_{};
+  Index covered_slot_bits_{};  ///< By axis: the logarithm of the number of slots that the patch covers.
+  std::uint64_t task_index_;
+  std::uint64_t task_count_;
   std::uint64_t next_counter_;
-  std::uint64_t stride_;
+  std::uint64_t first_dense_counter_ = 0;
+  std::uint64_t dense_id_count_ = 0;
   std::uint64_t end_counter_ = 0;
 };
 
@@ -44,10 +53,11 @@ class SpeciesData final : public PatchData, public StoredSpecies {
                       const EditedPatch& parent) const override;
   [[nodiscard]] DataConversion plan_conversion(const Configuration& former) const override;
 
-  /// The compiler leaves any bytes there, but stored bytes are compared.
+  /// The compiler leaves any bits there, but stored bytes are compared.
   void clear_padding(MutableBytes particles) const {
-    for (const std::size_t padding_offset : padding_offsets_) {
-      for (std::size_t offset = padding_offset; offset < particles.size(); offset += size_bytes) particles[offset] = {};
+    for (const auto& [padding_offset, mask] : padding_masks_) {
+      for (std::size_t offset = padding_offset; offset < particles.size(); offset += size_bytes)
+        particles[offset] &= mask;
     }
   }
   /// Its id, species and position, for an error message.
@@ -64,7 +74,8 @@ class SpeciesData final : public PatchData, public StoredSpecies {
   void store_particles(PatchEditor& patch, std::span<const ConstBytes> parts, std::uint64_t id_counter) const;
   void check_members(const Program& program, const std::vector<std::byte>& value_mask) const;
 
-  std::vector<std::size_t> padding_offsets_;
+  /// The offset and the value bits of each byte that has padding.
+  std::vector<std::pair<std::size_t, std::byte>> padding_masks_;
 };
 
 /// Makes `block` the stored form of its ascending ranges `residents` and of `additions`. These, and then the last

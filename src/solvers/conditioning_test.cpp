@@ -458,40 +458,6 @@ TEST(Conditioning, ContinuationKeepsTheGatherTreeOfASkippedSolve) {
   EXPECT_EQ(digests.at(0), digests.at(1));
 }
 
-TEST(Conditioning, ContinuationWithSetupStepsFindsNewGatherTrees) {
-  ReferenceStart start{Step{1}};
-  std::map<std::string, std::string> former_configuration;
-  std::vector<PatchRecord> former_records;
-  for (const bool has_setup_steps : {false, true}) {
-    Simulation<2> simulation({.root_patches = {4, 1},
-                              .patch_cells = 8,
-                              .max_level = 2,
-                              .regrid_interval = 100,
-                              .refine_initial_state = has_setup_steps});
-    const Field values = simulation.add_field("values");
-    simulation.set_initializer([](Region&) {});
-    simulation.set_refinement_criterion([](const Region& region) {
-      return region.get_geometry().lower[0] == 0 ? Refinement::kRefine : Refinement::kKeep;
-    });
-    simulation.add_axis_sum("sum", {.result = values, .source = values, .axes = {0}});
-    for (const PatchRecord& record : former_records) {
-      PatchState former(record);
-      simulation.plan_continuation(former_configuration)
-          .convert_patch(former, start.patches.emplace_back(record.patch, record.token));
-    }
-    const auto save_step = [&](const CommitRecord&, const std::vector<PatchRecord>& records) {
-      former_records = records;
-    };
-    run_reference(simulation,
-                  {.final_step = Step{has_setup_steps ? 4U : 1U},
-                   .needs_records = [](Step) { return true; },
-                   .on_step = save_step},
-                  has_setup_steps ? start : ReferenceStart{});
-    former_configuration = simulation.get_configuration();
-  }
-  EXPECT_GT(former_records.size(), 4);
-}
-
 TEST(Conditioning, SolversWorkOnARefinedMeshWithoutACriterion) {
   ReferenceStart start;
   std::vector<Hash128> digests;

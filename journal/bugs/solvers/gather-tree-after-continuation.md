@@ -13,4 +13,5 @@ whose names match. Data of 48feb99 has no such entry, so its trees are still fou
 fix turned `refine_initial_state` on, and the stale tree deadlocked the first solve.
 
 **Test.** `Conditioning.ContinuationKeepsTheGatherTreeOfASkippedSolve` fails without the fix, and
-`ContinuationWithSetupStepsFindsNewGatherTrees` with its first form.
+`ContinuationWithSetupStepsFindsNewGatherTrees` with its first form. That test was removed when
+[such a continuation was refused](../particles/continuation.md).

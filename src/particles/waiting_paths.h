@@ -1,0 +1,30 @@
+// In a subcycle, a particle that has left its patch stays in that patch's block until the neighbor's substep ends, and
+// kernels may move it again. The part of its path that has not been followed yet is kept in a block of its own.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "particles/router.h"
+
+namespace nudge::mesh {
+
+class WaitingPaths {
+ public:
+  /// `records` has the form of a parcel's particles in transit, and must outlive this object.
+  WaitingPaths(const SpeciesData& species, ConstBytes records);
+
+  /// Routes `particle` along its stored path, if it has one, and then straight from `origin` to its position.
+  void route_particle(ParticleRouter& router, const Point& origin, const std::byte* particle) const;
+  /// The ascending offsets of those `particles` that are outside `bounds`, or have a stored path.
+  [[nodiscard]] std::vector<std::size_t> find_travelers(ConstBytes particles, const detail::PositionBox& bounds) const;
+  void remove_path(const std::byte* particle) { paths_.erase(species_.get_id(particle)); }
+  /// Of the paths that were not removed.
+  [[nodiscard]] std::vector<std::byte> copy_records() const;
+
+ private:
+  const SpeciesData& species_;
+  ConstBytes records_;
+  absl::flat_hash_map<ParticleId, TransitRecord> paths_;
+};
+
+}  // namespace nudge::mesh
