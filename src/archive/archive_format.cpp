@@ -97,6 +97,9 @@ Variables select_archived_variables(const Variables& variables, const StepSet& k
   Variables selected;
   kArchiveVariable.set_value(selected, create_inherited_state(variables, kept_steps));
   kFinalStepVariable.set_value(selected, final_step);
+  StepSet marked_steps = parse_marked_steps(variables);
+  marked_steps.erase_after(kept_steps.get_last_step());
+  add_marked_steps(marked_steps.list_steps(), selected);
   std::ranges::copy_if(variables, std::inserter(selected, selected.end()), [](const auto& entry) {
     return std::ranges::any_of(kArchivedVariablePrefixes,
                                [&](const char* prefix) { return entry.first.starts_with(prefix); });
@@ -162,6 +165,7 @@ std::optional<ArchivedRun> find_archived_run(Disk& archive) {
   retention.horizon = retention.archived = last_step;
   retention.pinned.clear();
   retention.end_steps.clear();
+  retention.unreleased_steps.clear();
   kRetentionVariable.set_value(run.variables, retention);
   run.read_commits = [&archive, steps](Step first_step) {
     std::vector<CommitRecord> commits = read_archived_commits(archive, steps, first_step);
@@ -221,10 +225,15 @@ Variables read_archived_variables(Disk& archive, const std::vector<Step>& steps)
     const Buffer file = archive.read_blocking(format_manifest_name(*step), 0, kMaxManifestBytes);
     if (std::optional<ArchiveManifest> manifest = decode_manifest_if_intact(file)) {
       variables = std::move(manifest->variables);
-      kept_steps = parse_archive_state(variables).kept_steps;
       break;
     }
   }
+  // The nodes have deleted some pruned steps before the archive had them.
+  const RetentionState node_retention = parse_retention_state(variables);
+  for (const Step step : parse_archive_state(variables).kept_steps.list_steps()) {
+    if (!node_retention.is_pruned(step) || std::ranges::binary_search(steps, step)) kept_steps.append_step(step);
+  }
+  limit_inherited_rules(archive, variables);
   add_prune_variables(archive, variables);
   for (const Step step : steps) kept_steps.append_step(step);
   kArchiveVariable.set_value(variables, create_inherited_state(variables, kept_steps));

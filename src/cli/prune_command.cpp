@@ -18,6 +18,8 @@ void bind_options(CLI::App& command, PruneOptions& options) {
       .add_option("--keep-every", options.keep_every,
                   "Keep every Mth step, or none with 0; by default the run's setting")
       ->check(require_integer(0));
+  command.add_flag("--delete-outputs", options.deletes_marked_steps,
+                   "Also delete the steps that the program has kept with keep_step");
   command.add_flag("--dry-run", options.is_dry_run, "Only say which steps would be deleted");
 }
 

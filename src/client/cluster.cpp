@@ -1,5 +1,6 @@
 #include "client/cluster.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
@@ -88,7 +89,7 @@ Cluster::Cluster(ClusterLocation location)
 Cluster::~Cluster() { end_session(); }
 
 StoredCluster Cluster::open_directories() {
-  StoredCluster stored(location_.directories);
+  StoredCluster stored(location_.directories, needed_step_);
   if (!stored.has_run()) return stored;
   const StoredRun& run = stored.get_run();
   // Before the first commit, another founding may supersede the stored one.
@@ -393,6 +394,9 @@ StatusReply Cluster::get_status() {
 
 RunIdentity Cluster::get_run_identity() {
   if (location_.directories.empty()) return query_running_cluster(0).identity;
+  const absl::Cleanup restore_step = [this, former_step = std::exchange(needed_step_, Step{})] {
+    needed_step_ = former_step;
+  };
   return open_directories().get_run().identity;
 }
 

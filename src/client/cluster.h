@@ -169,6 +169,7 @@ class Cluster {
   bool has_live_endpoint_ = false;  ///< False if no process uses the given directories.
   std::filesystem::path secret_file_;
   /// The committed step of paused nodes that have announced their exit on a `stop`.
+  std::optional<Step> needed_step_;  ///< See StoredCluster. Set while only one step is being read.
   std::optional<Step> paused_stop_step_;
   std::optional<RunStatus> end_status_;  ///< Set if the last poll has shown that no further step commits.
   Epoch member_epoch_;                   ///< The latest one whose members are in addresses_.

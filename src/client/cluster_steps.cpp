@@ -1,4 +1,6 @@
 // The methods of Cluster that list and read saved steps.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -28,9 +30,10 @@ std::vector<Step> list_logged_archived_steps(const Variables& variables) {
 }
 
 /// The run's archive. Null unless this machine has it under the same path as the nodes.
-std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, const RunIdentity& identity) {
+std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, const RunIdentity& identity,
+                                                std::optional<Step> needed_step = std::nullopt) {
   const std::optional<std::filesystem::path> directory = find_run_archive(variables, identity);
-  return directory ? std::make_unique<StoredCluster>(std::vector{*directory}) : nullptr;
+  return directory ? std::make_unique<StoredCluster>(std::vector{*directory}, needed_step) : nullptr;
 }
 
 /// Throws Error if the run has committed the step of `archived` with another digest. `read_commit` returns the run's
@@ -145,6 +148,9 @@ void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterR
 
 void Cluster::read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record,
                         const RecordSelection& selection) {
+  const absl::Cleanup restore_step = [this, former_step = std::exchange(needed_step_, step)] {
+    needed_step_ = former_step;
+  };
   std::optional<PatchId> last_patch;
   const auto consume_new_record = [&](const PatchRecord& record) {
     if (last_patch && record.patch <= *last_patch) return;
@@ -179,7 +185,7 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
                                         const RecordSelection& selection, Duration request_timeout) {
   const auto read_if_archived = [&](const Variables& variables, const RunIdentity& identity,
                                     const std::function<CommitRecord()>& read_commit) {
-    const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
+    const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity, step);
     if (!archive || !std::ranges::binary_search(archive->get_archived_steps(), step)) return false;
     const CommitRecord commit = archive->read_commit(step);
     check_archived_digest(commit, read_commit);

@@ -84,7 +84,8 @@ bool has_outdated_outcome(const StoredRun& run) {
 
 }  // namespace
 
-StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories) : directories_(directories) {
+StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories, std::optional<Step> needed_step)
+    : directories_(directories), needed_step_(needed_step) {
   for (const std::filesystem::path& directory : expand_directories(directories)) {
     if (!is_archive_part_directory(directory)) add_directory(directory);
   }
@@ -95,6 +96,7 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
     logged_archive_state_ = parse_archive_state(run_->variables);
   }
   if (archive_ == nullptr) return;
+  if (needed_step) skip_unreadable_manifests(*needed_step);
   const Step archived_step = archived_steps_.back();
   const RunIdentity identity = read_archive_identity(*archive_, archived_step);
   const Variables variables = read_archived_variables(*archive_, archived_steps_);
@@ -109,11 +111,23 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   }
   // The manifest of a pruned step stays for its digests.
   archive_retention_ = parse_retention_state(variables);
+  restored_steps_ = list_restored_steps(*archive_, archive_retention_);
   add_prune_variables(*archive_, run_->variables);
-  add_unknown_consumers(read_consumer_positions(*archive_, run_->identity, archived_step), run_->variables);
+  if (!needed_step)
+    add_unknown_consumers(read_consumer_positions(*archive_, run_->identity, archived_step), run_->variables);
   // A later invocation may have continued from the archive in other data directories.
   if (archived_step > node_step_) archive_end_ = read_archive_end(identity, variables);
   run_->committed_step = std::max(run_->committed_step, archived_step);
+}
+
+void StoredCluster::skip_unreadable_manifests(Step needed_step) {
+  for (; archived_steps_.size() > 1 && archived_steps_.rbegin()[1] >= needed_step; archived_steps_.pop_back()) {
+    try {
+      if (read_manifest_if_intact(*archive_, archived_steps_.back())) return;
+    } catch (const Error&) {
+      read_error_->clear();
+    }
+  }
 }
 
 StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& identity,
@@ -153,6 +167,7 @@ void StoredCluster::add_directory(const std::filesystem::path& directory) {
 }
 
 const StoredRun& StoredCluster::get_run() const {
+  if (!run_ && has_archive()) throw_error("the archive in {} has no step yet", directories_.front().string());
   if (!run_) throw_error("{} holds no run and no archive", directories_.front().string());
   return *run_;
 }
@@ -281,7 +296,7 @@ void StoredCluster::read_step(const CommitRecord& commit, const std::function<vo
         throw_error("{}. That proves no loss, because a read failed: {}", error.what(), source.get_read_error());
       }
       if (!detector) detector.emplace(directories_);
-      current = std::make_unique<StoredCluster>(directories_);
+      current = std::make_unique<StoredCluster>(directories_, needed_step_);
       if (!current->has_run() || commit.step > current->get_run().committed_step) throw;
       current->check_is_saved(commit.step);
     }
@@ -424,7 +439,6 @@ std::vector<AbsentStep> StoredCluster::list_absent_steps() const {
 std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count) const {
   std::set<Step> steps;
   for (const AbsentStep& absent : list_absent_steps()) steps.insert(absent.step);
-  const RetentionState retention = parse_retention_state(get_run().variables);
   const auto is_complete = [this](const ArchivePart& part) {
     const std::filesystem::path path = archive_directory_ / part.file_name;
     std::error_code error;
@@ -433,7 +447,7 @@ std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count) 
     return !error && size_bytes >= part.get_size_bytes();
   };
   for (const Step step : archived_steps_) {
-    if (retention.is_pruned(step)) continue;
+    if (!is_archived(step)) continue;
     const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(*archive_, step);
     if (!manifest || !std::ranges::all_of(manifest->parts | std::views::take(max_part_count), is_complete))
       steps.insert(step);
@@ -478,8 +492,9 @@ bool StoredCluster::is_saved_on_nodes(Step step) const {
 }
 
 bool StoredCluster::is_archived(Step step) const {
-  return std::ranges::binary_search(archived_steps_, step) &&
-         !(step == archived_steps_.back() ? is_deleted_by_prune(*archive_, step) : archive_retention_.is_pruned(step));
+  if (!std::ranges::binary_search(archived_steps_, step)) return false;
+  if (step == archived_steps_.back()) return !is_deleted_by_prune(*archive_, step);
+  return !archive_retention_.is_pruned(step) || restored_steps_.contains(step);
 }
 
 void check_is_commit_of(Step step, const CommitRecord& commit) {

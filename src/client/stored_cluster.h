@@ -34,7 +34,10 @@ struct StoredCopyCount {
 class StoredCluster {
  public:
   /// Looks in `directories` and their subdirectories. Throws Error if they hold different runs.
-  explicit StoredCluster(const std::vector<std::filesystem::path>& directories);
+  /// With `needed_step`, it is only for reading that step and the identity: it ignores the archive's consumers, and its
+  /// newest manifests while these are unreadable and later than the step.
+  explicit StoredCluster(const std::vector<std::filesystem::path>& directories,
+                         std::optional<Step> needed_step = std::nullopt);
 
   [[nodiscard]] const std::vector<std::filesystem::path>& get_directories() const { return directories_; }
   [[nodiscard]] bool has_run() const { return run_.has_value(); }
@@ -100,6 +103,7 @@ class StoredCluster {
 
   [[nodiscard]] ArchiveEnd read_archive_end(const RunIdentity& identity, const Variables& variables) const;
   [[nodiscard]] StoredCopyCount count_listed_copies();
+  void skip_unreadable_manifests(Step needed_step);
   void add_directory(const std::filesystem::path& directory);
   [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_archived(Step step) const;
@@ -107,6 +111,7 @@ class StoredCluster {
   [[nodiscard]] std::uint32_t count_commit_copies(Step step, std::uint32_t max_count);
 
   std::vector<std::filesystem::path> directories_;
+  std::optional<Step> needed_step_;
   std::shared_ptr<std::string> read_error_ = std::make_shared<std::string>();  ///< Shared with disks_.
   std::vector<std::unique_ptr<Disk>> disks_;
   std::vector<Disk*> node_disks_;
@@ -123,6 +128,7 @@ class StoredCluster {
   std::optional<ArchiveEnd> archive_end_;  ///< Absent unless the archive is ahead of the nodes' disks.
   std::optional<Retention> retention_;     ///< Absent if no node's disk holds the run.
   RetentionState archive_retention_;
+  StepSet restored_steps_;  ///< See list_restored_steps.
   std::optional<StoredCommitCounter> commit_counter_;
   std::optional<OfflineReader> node_reader_;
   std::optional<OfflineReader> archive_reader_;

@@ -14,6 +14,12 @@ std::uint64_t get_fencing_token(const Variables& variables, const std::string& n
   return kFencingTokenVariables[name].get_value(variables);
 }
 
+bool may_lack_newest_step(const ReplicatedState& state) {
+  // A recomputation recovers from its source. An epoch that begins after the end has no recovery.
+  return state.recovery_point.recomputation ||
+         (!state.is_recovered && (state.outcome != Outcome::kFinished || !state.pause_reasons.empty()));
+}
+
 std::vector<Command> expand_client_command(const ReplicatedState& state, const ClientCommand& command) {
   const auto consumer = kConsumerVariables[command.name];
   switch (command.kind) {
@@ -40,8 +46,7 @@ std::vector<Command> expand_client_command(const ReplicatedState& state, const C
       return {kRemovedConsumerVariables[command.name].create_command(removal_id), consumer.create_erase_command()};
     }
     case ClientCommand::Kind::kPrune: {
-      // Until recovery has found the newest step complete, an older one may be the last intact state.
-      if (!state.is_recovered && state.outcome != Outcome::kFinished) return {};
+      if (may_lack_newest_step(state)) return {};
       const std::optional<PruneRule> rule = parse_prune_rule(command.name, kPruneVariables.prefix);
       if (!rule || !is_prune_rule_safe(*rule, state.variables, state.committed_step)) return {};
       return {kPruneVariables[format_prune_rule(*rule)].create_command({})};

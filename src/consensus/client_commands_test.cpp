@@ -23,6 +23,22 @@ TEST(ClientCommands, PruneRuleIsCheckedAgainstTheCurrentConsumers) {
   EXPECT_EQ(count_commands({31}), 0);
 }
 
+TEST(ClientCommands, PruneRuleWaitsUntilTheNewestStepIsComplete) {
+  ReplicatedState state;
+  state.committed_step = {40};
+  const ClientCommand command{.kind = ClientCommand::Kind::kPrune, .name = format_prune_variable({{39}}).first};
+  state.outcome = Outcome::kFinished;
+  EXPECT_EQ(expand_client_command(state, command).size(), 1);
+  state.pause_reasons["recovery"] = "records of step 40 are lost";
+  EXPECT_EQ(expand_client_command(state, command).size(), 0);
+  state.pause_reasons.clear();
+  state.is_recovered = true;
+  state.recovery_point.recomputation = {.commits = {{{40}}}};
+  EXPECT_EQ(expand_client_command(state, command).size(), 0);
+  state.outcome = Outcome::kNone;
+  EXPECT_EQ(expand_client_command(state, command).size(), 0);
+}
+
 TEST(PruneMarks, RuleOfOneDirectoryNeedsTheCurrentRunAndStep) {
   ReplicatedState state;
   state.run_id = {7};

@@ -1,5 +1,6 @@
 #include "consensus/marked_steps.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -28,6 +29,13 @@ void record_step_mark(const CommitRecord& commit, std::map<std::string, std::str
   steps.append_step(commit.step);
   kMarkedStepsVariable.set_value(variables, steps);
   if (mark == StepMark::kEnd) kEndRunVariable.set_value(variables, commit.step);
+}
+
+void add_marked_steps(const std::vector<Step>& steps, Variables& variables) {
+  if (steps.empty()) return;
+  std::vector<Step> merged_steps;
+  std::ranges::set_union(parse_marked_steps(variables).list_steps(), steps, std::back_inserter(merged_steps));
+  kMarkedStepsVariable.set_value(variables, StepSet(merged_steps));
 }
 
 StepSet parse_marked_steps(const Variables& variables) { return kMarkedStepsVariable.get_value(variables); }

@@ -12,6 +12,8 @@ inline constexpr Variable<Step> kEndRunVariable{"application/end_step"};
 
 /// Adds the mark of `commit`, if it has one, to `variables`.
 void record_step_mark(const CommitRecord& commit, std::map<std::string, std::string>& variables);
+/// Adds `steps`, which are in ascending order, to the marked steps in `variables`.
+void add_marked_steps(const std::vector<Step>& steps, std::map<std::string, std::string>& variables);
 /// Throws Error if the variable is malformed.
 [[nodiscard]] StepSet parse_marked_steps(const std::map<std::string, std::string>& variables);
 /// `final_step`, or the earlier step in which the application has called end_run.

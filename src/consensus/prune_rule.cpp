@@ -6,15 +6,22 @@
 #include <limits>
 
 namespace nudge {
+namespace {
+
+constexpr std::string_view kKeepsMarkedSuffix = "-marked";
+
+}  // namespace
 
 std::string format_prune_rule(const PruneRule& rule) {
-  return fmt::format("{}-{}-{}", rule.last_step, rule.keep_every, rule.kept_step);
+  return fmt::format("{}-{}-{}{}", rule.last_step, rule.keep_every, rule.kept_step,
+                     rule.keeps_marked_steps ? kKeepsMarkedSuffix : "");
 }
 
 std::optional<PruneRule> parse_prune_rule(std::string_view name, std::string_view prefix) {
+  PruneRule rule{.keeps_marked_steps = name.ends_with(kKeepsMarkedSuffix)};
+  if (rule.keeps_marked_steps) name.remove_suffix(kKeepsMarkedSuffix.size());
   if (!name.starts_with(prefix)) return std::nullopt;
   const std::vector<std::string> numbers = absl::StrSplit(std::string(name.substr(prefix.size())), '-');
-  PruneRule rule;
   const bool is_valid = numbers.size() == 3 && absl::SimpleAtoi(numbers[0], &rule.last_step.value) &&
                         absl::SimpleAtoi(numbers[1], &rule.keep_every) &&
                         absl::SimpleAtoi(numbers[2], &rule.kept_step.value);

@@ -25,13 +25,15 @@ inline constexpr const char* kPruneFilePrefix = "pruned-";
 struct PruneRule {
   Step last_step;
   std::uint64_t keep_every = 0;
-  Step kept_step;  ///< Also stays. It is the archive's newest step, or zero.
+  Step kept_step;                   ///< Also stays. It is the archive's newest step, or zero.
+  bool keeps_marked_steps = false;  ///< Those of keep_step and end_run.
 
-  [[nodiscard]] bool deletes_step(Step step) const {
-    return step <= last_step && step != kept_step && (keep_every == 0 || step.value % keep_every != 0);
+  [[nodiscard]] bool deletes_step(Step step, bool is_marked) const {
+    return step <= last_step && step != kept_step && (keep_every == 0 || step.value % keep_every != 0) &&
+           !(is_marked && keeps_marked_steps);
   }
   friend auto operator<=>(const PruneRule&, const PruneRule&) = default;
-  NUDGE_FIELDS(last_step, keep_every, kept_step)
+  NUDGE_FIELDS(last_step, keep_every, kept_step, keeps_marked_steps)
 };
 
 [[nodiscard]] std::string format_prune_rule(const PruneRule& rule);

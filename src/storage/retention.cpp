@@ -73,7 +73,8 @@ std::vector<StepSeries> parse_series(const nlohmann::json& state, const char* ke
 
 bool RetentionState::is_pruned(Step step) const {
   if (origin_step != Step{} && step <= origin_step) return true;
-  return std::ranges::any_of(prune_rules, [&](const PruneRule& rule) { return rule.deletes_step(step); });
+  return std::ranges::any_of(
+      prune_rules, [&](const PruneRule& rule) { return rule.deletes_step(step, marked_steps.contains(step)); });
 }
 
 bool RetentionState::is_periodic(Step step) const {
@@ -82,12 +83,14 @@ bool RetentionState::is_periodic(Step step) const {
 }
 
 bool RetentionState::is_kept(Step step) const {
-  return (is_periodic(step) || end_steps.contains(step.value) || marked_steps.contains(step)) && !is_pruned(step);
+  return (is_periodic(step) || end_steps.contains(step.value) || unreleased_steps.contains(step.value) ||
+          marked_steps.contains(step)) &&
+         !is_pruned(step);
 }
 
 bool RetentionState::is_dropped(Step step) const {
   if (is_pruned(step)) return true;
-  const bool awaits_archive = step > archived && is_kept(step);
+  const bool awaits_archive = (step > archived || unreleased_steps.contains(step.value)) && is_kept(step);
   return step <= horizon && !contains_step(pinned, step) && !awaits_archive;
 }
 
@@ -96,6 +99,7 @@ std::string format_retention_state(const RetentionState& state) {
   if (!state.former_periods.empty()) json["former_periods"] = format_series(state.former_periods);
   if (!state.pinned.empty()) json["pinned"] = format_series(state.pinned);
   if (!state.end_steps.empty()) json["end_steps"] = state.end_steps;
+  if (!state.unreleased_steps.empty()) json["unreleased_steps"] = state.unreleased_steps;
   if (state.origin_step != Step{}) json["origin_step"] = state.origin_step.value;
   return json.dump();
 }
@@ -109,6 +113,7 @@ RetentionState parse_retention_record(const std::string& text) {
   state.former_periods = parse_series(json, "former_periods");
   state.pinned = parse_series(json, "pinned");
   state.end_steps = json.value("end_steps", std::set<std::uint64_t>{});
+  state.unreleased_steps = json.value("unreleased_steps", std::set<std::uint64_t>{});
   state.origin_step = {json.value("origin_step", std::uint64_t{0})};
   // Release 0.1 advanced `archived` when it wrote a step. Those that the nodes still hold are read back first.
   if (state.archived > state.horizon) state.end_steps.insert(std::exchange(state.archived, state.horizon).value);

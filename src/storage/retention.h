@@ -42,6 +42,8 @@ struct RetentionState {
   std::vector<StepSeries> pinned;
   /// The steps after `archived` at which an invocation with an archive has ended. Offline readers add the EndMarks.
   std::set<std::uint64_t> end_steps;
+  /// The kept steps up to `archived` that are exempt from their release: the archive lacks them, or may.
+  std::set<std::uint64_t> unreleased_steps;
   StepSet marked_steps;  ///< Those of keep_step and end_run, from their own variable. They are kept like periodic ones.
   std::vector<PruneRule> prune_rules;  ///< From their own variables. They override all of the above.
   Step origin_step;  ///< The --from-step. The steps up to it count as pruned: the run has only their commits.
@@ -54,7 +56,8 @@ struct RetentionState {
   [[nodiscard]] bool is_dropped(Step step) const;
 
   friend bool operator==(const RetentionState&, const RetentionState&) = default;
-  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, marked_steps, prune_rules, origin_step)
+  NUDGE_FIELDS(horizon, archived, periods, former_periods, pinned, end_steps, unreleased_steps, marked_steps,
+               prune_rules, origin_step)
 };
 
 [[nodiscard]] std::string format_retention_state(const RetentionState& state);

@@ -9,6 +9,7 @@
 #include "client/endpoint_file.h"
 #include "client/operations.h"
 #include "client/secret.h"
+#include "consensus/marked_steps.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
 #include "stored_run/stopped_run.h"
@@ -34,12 +35,22 @@ PruneRule choose_prune_rule(const PruneOptions& options, const StatusReply& run,
           archived_steps.empty() ? Step{} : archived_steps.back()};
 }
 
+/// Completes the marked steps in `variables` from the archive in `options`, if there is one.
+bool needs_marked_steps(const PruneOptions& options, const PruneRule& rule, Variables& variables) {
+  if (options.deletes_marked_steps) return false;
+  if (!options.archive_directory.empty())
+    add_archived_marks(*open_directory_read_only(options.archive_directory), rule, variables);
+  return std::ranges::any_of(parse_marked_steps(variables).list_steps(),
+                             [&](Step step) { return rule.deletes_step(step, true); });
+}
+
 std::string describe_pruned_steps(const PruneRule& rule) {
   std::string text = fmt::format("the steps up to {}", rule.last_step);
   if (rule.keep_every != 0) text += fmt::format(" that are not multiples of {}", rule.keep_every);
-  if (PruneRule{rule.last_step, rule.keep_every}.deletes_step(rule.kept_step)) {
+  if (PruneRule{rule.last_step, rule.keep_every}.deletes_step(rule.kept_step, false)) {
     text += fmt::format(", except the archive's newest step {}", rule.kept_step);
   }
+  if (rule.keeps_marked_steps) text += ", but none that the program has kept";
   return text;
 }
 
@@ -66,11 +77,13 @@ void write_archive_prune_file(const std::filesystem::path& directory, const Prun
 
 /// Ignores the archive's other rules, which may be from a pruned backup. The manifests stay, because they hold the
 /// digests of all steps.
-void prune_archive(const std::filesystem::path& directory, const std::vector<Step>& steps, PruneRule rule) {
+void prune_archive(const std::filesystem::path& directory, const std::vector<Step>& steps, PruneRule rule,
+                   const StepSet& marked_steps) {
   rule.last_step = std::min(rule.last_step, steps.back() - 1);
   write_archive_prune_file(directory, rule);
   for (const Step step : steps) {
-    if (rule.deletes_step(step)) std::filesystem::remove_all(directory / format_step_directory_name(step));
+    if (rule.deletes_step(step, marked_steps.contains(step)))
+      std::filesystem::remove_all(directory / format_step_directory_name(step));
   }
 }
 
@@ -78,9 +91,9 @@ void prune_archive(const std::filesystem::path& directory, const std::vector<Ste
 void check_newest_archived_step(const std::filesystem::path& directory, Step newest_step) {
   try {
     StoredCluster archive({directory});
-    const std::string loss =
-        archive.verify_in_archive(archive.read_commit(newest_step)).value_or(StepVerification{}).loss;
-    if (!loss.empty()) throw Error(loss);
+    const std::optional<StepVerification> verification = archive.verify_in_archive(archive.read_commit(newest_step));
+    if (!verification) throw_error("it was pruned. Delete {} first", format_manifest_name(newest_step));
+    if (!verification->loss.empty()) throw Error(verification->loss);
   } catch (const Error& error) {
     throw_error("nothing is deleted, because the archive's newest step {} is damaged: {}", newest_step, error.what());
   }
@@ -149,11 +162,15 @@ std::string prune_run(const PruneOptions& options) {
     merge_archive_status(archive_directory, archived_steps.back(), stopped_run.get(), run);
     check_newest_archived_step(archive_directory, archived_steps.back());
   }
-  const PruneRule rule = choose_prune_rule(options, run, archived_steps);
+  PruneRule rule = choose_prune_rule(options, run, archived_steps);
   if (rule.last_step == Step{}) {
     return "--keep-last or a consumer needs every step";
   }
+  rule.keeps_marked_steps = needs_marked_steps(options, rule, run.variables);
   if (stopped_run) stopped_run->check_newest_step();
+  // The coordinator would ignore the rule until the recomputation has ended.
+  if (run.status.state == RunState::kRunning && !run.status.reason.empty())
+    throw_error("nothing is deleted while the run is {}", run.status.reason);
   if (options.is_dry_run) {
     return fmt::format("would delete {}", describe_pruned_steps(rule));
   }
@@ -167,7 +184,8 @@ std::string prune_run(const PruneOptions& options) {
   }
   try {
     if (stopped_run) stopped_run->write_marks(rule);
-    if (!archived_steps.empty()) prune_archive(archive_directory, archived_steps, rule);
+    if (!archived_steps.empty())
+      prune_archive(archive_directory, archived_steps, rule, parse_marked_steps(run.variables));
     if (stopped_run) stopped_run->prune_segments(parse_retention_state(run.variables));
   } catch (const std::runtime_error& error) {
     throw IncompleteCommandError(

@@ -14,6 +14,7 @@ struct PruneOptions {
   std::filesystem::path archive_directory;
   std::optional<std::uint64_t> keep_last;
   std::optional<std::uint64_t> keep_every;
+  bool deletes_marked_steps = false;  ///< Those of keep_step, unless the rule selects them.
   bool is_dry_run = false;
 };
 

@@ -86,10 +86,15 @@ std::optional<std::vector<std::filesystem::path>> find_recorded_source(const Run
   return std::nullopt;
 }
 
+std::unique_ptr<StoredCluster> open_source_directories(const SourceOptions& options) {
+  return std::make_unique<StoredCluster>(options.directories,
+                                         options.step ? std::optional(Step{*options.step}) : std::nullopt);
+}
+
 }  // namespace
 
 SourceRun::SourceRun(const SourceOptions& options, const std::string& recorded_digest)
-    : stored_(std::make_unique<StoredCluster>(options.directories)), is_one_node_(stored_->is_one_node()) {
+    : stored_(open_source_directories(options)), is_one_node_(stored_->is_one_node()) {
   const Step step{options.step.value_or(stored_->get_run().committed_step.value)};
   if (step == Step{}) throw_error("--from {} has no committed step", options.directories.front().string());
   origin_.directories = options.directories;

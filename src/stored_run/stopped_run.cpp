@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "consensus/client_commands.h"
 #include "consensus/directory_stamp.h"
 #include "consensus/prune_marks.h"
 #include "platform/directory.h"
@@ -83,6 +84,7 @@ std::vector<std::string> prune_stopped_directory(const std::filesystem::path& di
 StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directories,
                        const std::filesystem::path& archive_directory, bool is_read_only) {
   Step acknowledged_step;
+  LogPosition newest_position;
   for (const std::filesystem::path& directory : expand_directories(data_directories)) {
     const StoredLog log = read_stored_log(*open_directory_read_only(directory));
     if (!log.state) continue;
@@ -90,6 +92,9 @@ StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directorie
     if (!is_read_only) locks_.emplace_back(directory);
     acknowledged_step = std::max(acknowledged_step, log.acknowledged_step);
     member_count_ = std::max<std::size_t>(member_count_, log.state->member_count);
+    if (log.state->position < newest_position) continue;
+    newest_position = log.state->position;
+    is_loss_possible_ = may_lack_newest_step(*log.state);
   }
   std::vector<std::filesystem::path> paths = data_directories;
   if (!archive_directory.empty()) paths.push_back(archive_directory);
@@ -123,10 +128,18 @@ Step StoppedRun::get_logged_step() const {
 }
 
 void StoppedRun::check_newest_step() {
-  const Step step = status_.status.committed_step;
-  if (!has_all_directories() || std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
+  const Step step = get_logged_step();
+  if (std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
+  const bool has_copy_of_each_record = directories_.size() + kReplicaCount > member_count_;
+  if (!has_copy_of_each_record && !is_loss_possible_) return;
+  // The nodes lack the newest step only if the run has continued from it in an archive.
   const std::string loss = stored_->verify_on_nodes(stored_->read_commit(step)).value_or(StepVerification{}).loss;
-  if (!loss.empty()) throw_error("nothing is deleted, because the newest step {} is damaged: {}", step, loss);
+  if (loss.empty()) return;
+  if (has_all_directories()) throw_error("nothing is deleted, because the newest step {} is damaged: {}", step, loss);
+  throw_error(
+      "nothing is deleted, because the newest step {} may be damaged: {}. Give the directories of all {} nodes, or "
+      "resume the run first",
+      step, loss, member_count_);
 }
 
 void StoppedRun::write_marks(const PruneRule& rule) const {

@@ -24,7 +24,8 @@ class StoppedRun {
   /// True if there are data directories, and the log of each was copied or restored.
   [[nodiscard]] bool are_logs_copied() const;
 
-  /// Throws if the directories are those of all nodes, and neither they nor the archive hold the newest step.
+  /// Throws unless the newest logged step, from which a resume continues, is intact in the directories or the archive.
+  /// If they are too few to hold a whole step, the log decides, as in a running cluster.
   void check_newest_step();
   /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
   void write_marks(const PruneRule& rule) const;
@@ -34,6 +35,7 @@ class StoppedRun {
   std::vector<std::filesystem::path> directories_;
   std::deque<EndpointFile> locks_;
   std::size_t member_count_ = kMinNodeCount;
+  bool is_loss_possible_ = false;  ///< See may_lack_newest_step.
   std::unique_ptr<StoredCluster> stored_;
   StatusReply status_;
 };

@@ -6,6 +6,23 @@
 #include "simulator/volume_reader.h"
 
 namespace nudge {
+namespace {
+
+void check_steps_are_visible(Disk& archive, const ExpectedRun& expected) {
+  const std::vector<Step> steps = list_archived_steps(archive);
+  const RetentionState retention = parse_retention_state(read_archived_variables(archive, steps));
+  for (const Step step : steps) {
+    if (!retention.is_pruned(step)) continue;
+    try {
+      check_stored_step({&archive}, expected, step);
+    } catch (const Error&) {
+      continue;
+    }
+    throw_error("a prune rule of the nodes hides the intact archived step {}", step);
+  }
+}
+
+}  // namespace
 
 bool ArchiveChecker::is_kept(Step step) const {
   const ClusterOptions& options = cluster_.get_options();
@@ -13,7 +30,16 @@ bool ArchiveChecker::is_kept(Step step) const {
   const std::uint64_t period = (step <= former.final_step ? former : options.node.control.settings).keep_every;
   const bool is_marked = find_step_mark(expected_.steps.at(step).commit) != StepMark::kNone;
   return (is_marked || end_steps_.contains(step) || (period != 0 && step.value % period == 0)) &&
-         !options.prune_rule.deletes_step(step);
+         !options.prune_rule.deletes_step(step, is_marked);
+}
+
+void ArchiveChecker::check_state() {
+  // Which steps --archive-interval and a resume keep depends on the timing, so the log names them.
+  const std::vector<Machine*> machines = cluster_.list_running_machines();
+  Node* node = machines.empty() ? nullptr : SimulatedCluster::find_node(*machines.front());
+  if (node == nullptr) return;
+  for (const std::uint64_t step : kRetentionVariable.get_value(node->get_control().get_variables()).end_steps)
+    end_steps_.insert(Step{step});
 }
 
 void ArchiveChecker::check_final_state() {
@@ -27,6 +53,7 @@ void ArchiveChecker::check_final_state() {
         check_stored_step({&archive}, expected_, step);
     }
     check_archived_history(archive, expected_, last_step);
+    check_steps_are_visible(archive, expected_);
   } catch (const Error& error) {
     report_violation("{}", error.what());
   }

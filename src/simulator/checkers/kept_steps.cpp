@@ -30,8 +30,9 @@ std::vector<Step> list_kept_steps(const ClusterOptions& options, const ExpectedR
   const bool is_window_smaller = count_newest_kept_steps(settings) < count_newest_kept_steps(former);
   std::vector<Step> kept_steps;
   std::ranges::copy_if(commits, std::back_inserter(kept_steps), [&](Step step) {
-    if (options.prune_rule.deletes_step(step)) return false;
-    if (find_step_mark(expected.steps.at(step).commit) != StepMark::kNone) return true;
+    const bool is_marked = find_step_mark(expected.steps.at(step).commit) != StepMark::kNone;
+    if (options.prune_rule.deletes_step(step, is_marked)) return false;
+    if (is_marked) return true;
     if (step > former.final_step) return is_kept_by(settings, step, last_step);
     return is_kept_by(former, step, is_window_smaller ? former.final_step : last_step);
   });

@@ -1,0 +1,14 @@
+# `prune` deleted the outputs of `keep_step`
+
+**Found by** a model tester.
+
+**Symptom.** Without any option, `prune` deleted the only copy of each output but the last.
+
+**Cause.** A rule had only `--keep-last` and `--keep-every`, and overrode the marks.
+
+**Fix.** A rule spares the marked steps unless `--delete-outputs` is given. See [kept steps](../../kept-steps.md).
+
+**Tests.** `test_prune_deletes_outputs_on_the_nodes_only_on_request`, `test_prune_keeps_the_archived_outputs_of_all_jobs`, `fault_campaign
+--kept-steps`.
+
+**Cost.** `prune` reads the manifest of each archived step that it is about to delete. Rule names have a new suffix, and manifests repeat the marks.
