@@ -169,7 +169,7 @@ bool Pruner::is_replaceable(const SegmentIndex& segment) const {
   const bool has_recent_drop = std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
     return batch.step >= store_.get_deletion_limit() && context_.retention.get_logged_state().is_dropped(batch.step);
   });
-  return !is_in_use && !has_recent_drop;
+  return !is_in_use && !has_recent_drop && !store_.has_recomputation_base(segment);
 }
 
 bool Pruner::has_output_space(const SegmentIndex& segment) const {

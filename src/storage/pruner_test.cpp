@@ -60,6 +60,18 @@ TEST_F(PrunerTest, PowerLossDuringCompactionLosesNoCopy) {
   expect_pruned_steps();
 }
 
+TEST_F(PrunerTest, SparesTheVerifiedStepOfARecomputation) {
+  log_rule();
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster_.restart_node(index);
+    cluster_.get_storage(index).begin_recomputation({.commits = {{{45}}}});
+    cluster_.get_storage(index).on_checkpoint(cluster_.get_commit({21}));
+  }
+  cluster_.start_epoch();
+  cluster_.get_simulator().run_for(100s);
+  EXPECT_EQ(cluster_.verify_step({21}).min_copies, 3);
+}
+
 TEST_F(PrunerTest, CorruptCopyIsReplaced) {
   for (auto& [name, file] : cluster_.get_machine(1).get_volume().files) {
     if (!is_segment_name(name)) continue;

@@ -170,7 +170,10 @@ void ReplicaStore::finish_append(const BatchHeader& header, std::error_code erro
   const BatchLocation& batch = header.location;
   const auto requesters = unfinished_appends_.extract({header.segment, batch.offset});
   unfinished_bytes_ -= batch.get_end_offset() - batch.offset;
-  if (is_own || !is_corrupt) index_written_batch(header, error);
+  const bool is_useless =
+      std::ranges::none_of(requesters.mapped(), &Requester::is_repair) && is_useless_append(header, error);
+  if (is_own || !is_corrupt) is_useless ? erase_useless_batch(header) : index_written_batch(header, error);
+  if (error && !is_corrupt) report_write_error(error);
   const std::string disk_error = is_corrupt ? kCorruptBatchError : error.message();
   for (const Requester& requester : requesters.mapped())
     send_append_reply(requester, header, error ? disk_error : "", is_corrupt);
@@ -189,12 +192,24 @@ void ReplicaStore::index_written_batch(const BatchHeader& header, std::error_cod
   const BatchLocation& batch = header.location;
   // Also after an error, so that the partly written file is deleted with the step.
   SegmentIndex& segment = index_batch(header);
-  if (!error) {
-    context_.counters.stored_bytes += batch.get_end_offset() - batch.offset;
-    return;
-  }
-  segment.mark_corrupt(batch.offset);
-  if (error == std::errc::illegal_byte_sequence) return;
+  if (error) return segment.mark_corrupt(batch.offset);
+  context_.counters.stored_bytes += batch.get_end_offset() - batch.offset;
+}
+
+bool ReplicaStore::is_useless_append(const BatchHeader& header, std::error_code error) const {
+  const SegmentIndex* segment = find_segment(header.segment);
+  const std::uint64_t end_offset = segment == nullptr ? 0 : segment->get_batches().back().get_end_offset();
+  return header.location.offset > end_offset || (header.location.offset == end_offset && error);
+}
+
+void ReplicaStore::erase_useless_batch(const BatchHeader& header) {
+  if (find_segment(header.segment) == nullptr) return remove_unindexed_file(header.segment);
+  Buffer zeros = Buffer::allocate(kBatchAlignmentBytes);
+  std::ranges::fill(zeros.get_mutable_bytes(), std::byte{0});
+  disk_.write(format_segment_name(header.segment), header.location.offset, {zeros}, [](std::error_code) {});
+}
+
+void ReplicaStore::report_write_error(std::error_code error) {
   last_failure_time_ = context_.platform.clock.get_time();
   monitor_.report_error(error);
   const DiskErrorKind kind = classify_disk_error(error);
@@ -313,7 +328,7 @@ bool ReplicaStore::remove_compacted_source(const SegmentIndex& source) {
   const SegmentId id = source.get_id();
   const SegmentIndex* current = find_segment(id);
   if (current == nullptr || current->get_batches().size() != source.get_batches().size() || has_unfinished_append(id) ||
-      !is_fully_indexed(*current)) {
+      !is_fully_indexed(*current) || has_recomputation_base(*current)) {
     return false;
   }
   segments_.erase(id);
@@ -357,6 +372,12 @@ bool ReplicaStore::has_unfinished_append(const SegmentId& id) const {
   return append != unfinished_appends_.end() && append->first.first == id;
 }
 
+bool ReplicaStore::has_recomputation_base(const SegmentIndex& segment) const {
+  return context_.is_recomputing() && std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
+           return batch.step >= context_.durable_step;
+         });
+}
+
 bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
   if (!is_fully_indexed(segment)) return false;
   if (segment.get_id().is_checkpoint()) {
@@ -364,12 +385,7 @@ bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
     return !has_unfinished_append(segment.get_id()) &&
            (step < context_.durable_step || step == context_.committed_step);
   }
-  // A recomputation continues from steps that retention has dropped.
-  if (context_.is_recomputing() && std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
-        return batch.step >= context_.durable_step;
-      })) {
-    return false;
-  }
+  if (has_recomputation_base(segment)) return false;
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
          !repair_deadlines_.contains(segment.get_id()) &&
          std::ranges::all_of(segment.get_batches(), [&](const BatchLocation& batch) {

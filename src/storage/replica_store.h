@@ -54,6 +54,8 @@ class ReplicaStore {
   /// whole disk has failed.
   void read_verified_batch(const SegmentId& id, const BatchLocation& batch, std::function<void(Buffer)> callback);
   void delete_dropped_segments();
+  /// True if a recomputation may continue from a step of `segment`, whatever retention and `prune` say of that step.
+  [[nodiscard]] bool has_recomputation_base(const SegmentIndex& segment) const;
   /// Only dropped steps before this one are deleted.
   [[nodiscard]] Step get_deletion_limit() const { return deletion_limit_; }
   void raise_deletion_limit(Step step) { deletion_limit_ = std::max(deletion_limit_, step); }
@@ -83,6 +85,11 @@ class ReplicaStore {
   void append_batch(const Requester& requester, const BatchHeader& header, BufferChain bytes);
   void finish_append(const BatchHeader& header, std::error_code error, bool is_own);
   void index_written_batch(const BatchHeader& header, std::error_code error);
+  /// True if the batch is not listed, and has failed or follows one that is missing. No writer counts on it.
+  [[nodiscard]] bool is_useless_append(const BatchHeader& header, std::error_code error) const;
+  /// Readers would take the batch for a corrupt copy, which repair cannot complete on a full disk.
+  void erase_useless_batch(const BatchHeader& header);
+  void report_write_error(std::error_code error);
   void mark_failed_batch(const SegmentId& id, const BatchLocation& batch, std::error_code error);
   [[nodiscard]] bool needs_rescanned_batch(const BatchHeader& header) const;
   void index_rescanned_batch(const BatchHeader& header, bool is_intact);
