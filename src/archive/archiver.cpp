@@ -56,12 +56,16 @@ Archiver::Archiver(StorageContext& context, const ReplicaStore& store, const Arc
 void Archiver::on_view() {
   if (first_epoch_ == Epoch{}) {
     first_epoch_ = context_.view->get_epoch();
-    last_keep_time_ = context_.platform.clock.get_time();
+    const RetentionState& retention = context_.retention.get_target_state();
+    if (context_.committed_step <= retention.archived || retention.is_kept(context_.committed_step))
+      last_keep_time_ = context_.platform.clock.get_time();
   }
   mounts_.on_view();
   consumers_.on_view();
   probe_timer_.cancel();
   const Progress former = std::exchange(progress_, {});
+  // The new epoch may have voided the entry of that step.
+  if (former.timed_step != Step{}) last_keep_time_.reset();
   if (!context_.is_root()) return;
   const Variables& variables = context_.control.get_variables();
   if (context_.control.get_status().state != RunState::kFailed && kArchiveFailureVariable.is_set(variables)) {
@@ -76,6 +80,9 @@ void Archiver::on_view() {
   state_.kept_steps.erase_after(progress_.released_step);
   // The retention state is logged separately, and release 0.1 logged nothing else.
   progress_.scanned_step = state_.kept_steps.get_last_step();
+  progress_.unreleased_steps = context_.retention.get_target_state().unreleased_steps;
+  if (context_.is_recomputing()) revoke_recomputed_releases();
+  check_unreleased_steps();
   // Otherwise the final audit would never end if it takes longer than an epoch.
   const bool has_defect = !former.unchecked_steps.empty() || !former.incomplete_steps.empty() ||
                           !former.lost_steps.empty() || !lost_steps.empty();
@@ -89,11 +96,30 @@ void Archiver::on_view() {
   start_next_job();
 }
 
+void Archiver::revoke_recomputed_releases() {
+  for (Step step = context_.durable_step; (step = state_.kept_steps.find_successor(step)) != Step{};) {
+    if (!context_.retention.get_target_state().is_pruned(step)) progress_.unreleased_steps.insert(step.value);
+  }
+  // The entry precedes the epoch's first checkpoint, after which the nodes would delete such a step.
+  on_retention_change_();
+}
+
+void Archiver::check_unreleased_steps() {
+  for (const std::uint64_t value : progress_.unreleased_steps) {
+    if (state_.kept_steps.contains(Step{value})) progress_.unchecked_steps.insert(Step{value});
+  }
+}
+
+bool Archiver::is_released(Step step) const {
+  return step <= progress_.released_step && !progress_.unreleased_steps.contains(step.value);
+}
+
 void Archiver::amend_retention(RetentionState& state) {
   if (context_.archive == nullptr) return;
   // A new consumer may have moved the horizon back. The step is read back again when the horizon passes it.
   progress_.released_step = std::min(progress_.released_step, state.horizon);
   state.archived = std::max(state.archived, progress_.released_step);
+  state.unreleased_steps = progress_.unreleased_steps;
   if (progress_.end_time) state.end_steps.insert(context_.committed_step.value);
   if (progress_.timed_step != Step{}) state.end_steps.insert(progress_.timed_step.value);
   state.end_steps.erase(state.end_steps.begin(), state.end_steps.upper_bound(state.archived.value));
@@ -116,12 +142,13 @@ bool Archiver::is_kept(Step step) const {
   const RetentionState& retention = context_.retention.get_target_state();
   // A resume from the archive starts with a released step.
   const bool is_last_step = step == context_.committed_step && (progress_.end_time || step == progress_.released_step);
-  return is_last_step ? !retention.is_pruned(step) : retention.is_kept(step);
+  return is_last_step || progress_.unreleased_steps.contains(step.value) ? !retention.is_pruned(step)
+                                                                         : retention.is_kept(step);
 }
 
 Step Archiver::find_newest_released_step() const {
   Step step = state_.kept_steps.find_floor(progress_.released_step);
-  while (step != Step{} && context_.retention.get_target_state().is_pruned(step))
+  while (step != Step{} && (context_.retention.get_target_state().is_pruned(step) || !is_released(step)))
     step = state_.kept_steps.find_floor(step - 1);
   return step;
 }
@@ -135,11 +162,8 @@ void Archiver::start_next_job() {
   while (scanned_step < context_.committed_step && !is_kept(scanned_step + 1)) ++scanned_step.value;
 
   const std::set<Step>& unchecked_steps = progress_.unchecked_steps;
-  const Step oldest_step = state_.kept_steps.find_successor(progress_.released_step);
-  const bool is_release_due = oldest_step != Step{} && oldest_step <= context_.retention.get_target_state().horizon &&
-                              !unchecked_steps.contains(oldest_step) &&
-                              !progress_.incomplete_steps.contains(oldest_step) && !progress_.is_release_suspended &&
-                              !validator_.is_unconfirmed();
+  const Step oldest_step = select_released_step();
+  const bool is_release_due = oldest_step != Step{} && !progress_.is_release_suspended && !validator_.is_unconfirmed();
   progress_.is_busy = true;
   if (scanned_step < context_.committed_step) return select_kept_steps();
   if (progress_.is_probe_due) return probe_directory();
@@ -161,24 +185,45 @@ void Archiver::start_next_job() {
   progress_.is_busy = false;
 }
 
+Step Archiver::select_released_step() const {
+  const auto is_due = [this](Step step) {
+    // Recovery starts from the durable step, and the next records refer to its chunks.
+    return step <= context_.retention.get_target_state().horizon && step < context_.durable_step &&
+           !progress_.unchecked_steps.contains(step) && !progress_.incomplete_steps.contains(step);
+  };
+  for (const std::uint64_t value : progress_.unreleased_steps) {
+    if (Step{value} <= progress_.released_step && is_due({value})) return {value};
+  }
+  Step step = state_.kept_steps.find_successor(progress_.released_step);
+  // Its records may be lost for good.
+  while (progress_.incomplete_steps.contains(step)) step = state_.kept_steps.find_successor(step);
+  return is_due(step) ? step : Step{};
+}
+
+bool Archiver::has_backlog() const {
+  for (Step step = progress_.scanned_step + 1; step <= context_.committed_step; ++step.value) {
+    if (is_kept(step)) return true;
+  }
+  const auto is_complete = [this](Step step) { return !progress_.incomplete_steps.contains(step); };
+  return std::ranges::any_of(progress_.unchecked_steps, is_complete) || !is_complete(progress_.logged_timed_step) ||
+         select_released_step() != Step{};
+}
+
 bool Archiver::keep_step_by_time() {
   const RetentionState& retention = context_.retention.get_logged_state();
   // The holders would refuse to read the step if later commits passed it before that entry.
   if (progress_.timed_step > retention.archived && !retention.end_steps.contains(progress_.timed_step.value))
     return true;
-  progress_.timed_step = {};
+  if (progress_.timed_step != Step{}) progress_.logged_timed_step = std::exchange(progress_.timed_step, {});
   const double interval_s =
       parse_archive_interval_s(kSettingVariables[kArchiveIntervalSetting].get_value(context_.control.get_variables()));
   const TimePoint now = context_.platform.clock.get_time();
-  if (interval_s == 0 || progress_.end_time || now - last_keep_time_ < from_seconds(interval_s)) return false;
-  // A slow or failing archive must not make more steps stay on the nodes, whose directories may be in RAM.
-  const Step unreleased_step = state_.kept_steps.find_successor(progress_.released_step);
-  const bool has_backlog =
-      !progress_.unchecked_steps.empty() || !progress_.incomplete_steps.empty() ||
-      (unreleased_step != Step{} && unreleased_step <= context_.retention.get_target_state().horizon);
+  if (interval_s == 0 || progress_.end_time || context_.is_recomputing()) return false;
+  if (last_keep_time_ && now - *last_keep_time_ < from_seconds(interval_s)) return false;
   const Step step = context_.committed_step;
-  if (has_backlog || step <= std::max(progress_.scanned_step, retention.archived) || !context_.retention.is_saved(step))
-    return false;
+  if (step <= std::max(progress_.scanned_step, retention.archived) || !context_.retention.is_saved(step)) return false;
+  // A slow or failing archive must not make more steps stay on the nodes, whose directories may be in RAM.
+  if (has_backlog()) return false;
   progress_.timed_step = step;
   last_keep_time_ = now;
   on_retention_change_();
@@ -226,6 +271,7 @@ void Archiver::note_end_of_run() {
   progress_.awaits_retry = false;
   // The nodes' disks may not outlive the invocation, so all their kept steps are selected and checked again.
   progress_.scanned_step = std::min(progress_.scanned_step, progress_.released_step);
+  check_unreleased_steps();
   on_retention_change_();
 }
 
@@ -239,7 +285,7 @@ void Archiver::select_kept_steps() {
                            state_.completed_epoch = {};
                            if (commit.step == context_.committed_step)
                              last_keep_time_ = context_.platform.clock.get_time();
-                           if (commit.step > progress_.released_step) progress_.unchecked_steps.insert(commit.step);
+                           if (!is_released(commit.step)) progress_.unchecked_steps.insert(commit.step);
                          }
                          progress_.selection_times.emplace(progress_.scanned_step, context_.platform.clock.get_time());
                          finish_job();
@@ -268,6 +314,7 @@ void Archiver::store_step(Step step) {
     if (is_written) context_.log(LogLevel::kInfo, "archived step {}", step);
     progress_.unchecked_steps.erase(step);
     progress_.incomplete_steps.erase(step);
+    if (progress_.lost_steps.erase(step) > 0) state_.lost_steps = StepSet(progress_.lost_steps);
     auto& times = progress_.selection_times;
     times.erase(times.begin(), progress_.unchecked_steps.empty()
                                    ? times.end()
@@ -296,7 +343,13 @@ void Archiver::release_step(Step step) {
         progress_.damaged_step = step;
         progress_.is_release_suspended = true;
       } else if (!validator_.is_unconfirmed()) {
-        progress_.released_step = step;
+        // The incomplete steps that this one has passed stay on the nodes.
+        for (const auto& [incomplete_step, error] : progress_.incomplete_steps) {
+          if (incomplete_step > progress_.released_step && incomplete_step < step)
+            progress_.unreleased_steps.insert(incomplete_step.value);
+        }
+        progress_.unreleased_steps.erase(step.value);
+        progress_.released_step = std::max(progress_.released_step, step);
         on_retention_change_();
       }
       finish_job();
@@ -354,8 +407,8 @@ void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
   for (const auto& [step, is_present] : is_present_by_step) {
     // A former --keep-last may hold a step beyond its release.
     const RetentionState& retention = context_.retention.get_target_state();
-    const bool is_on_nodes =
-        step > progress_.released_step || (step <= retention.archived && !retention.is_dropped(step));
+    const bool is_on_nodes = !is_released(step) || (step <= retention.archived && !retention.is_dropped(step) &&
+                                                    !retention.unreleased_steps.contains(step.value));
     if (is_present || retention.is_pruned(step)) {
       has_changed |= progress_.lost_steps.erase(step) > 0;
     } else {
@@ -377,7 +430,7 @@ void Archiver::start_final_audit() {
 
 void Archiver::verify_final_step(const std::function<void()>& callback) {
   const Step step = context_.committed_step;
-  if (step > progress_.released_step || !is_kept(step)) return callback();
+  if (!is_released(step) || !is_kept(step)) return callback();
   inspect_step(step, InspectionDepth::kContents, [=, this](const std::string& defect) {
     defect.empty() ? void(progress_.lost_steps.erase(step)) : void(progress_.lost_steps.insert(step));
     state_.lost_steps = StepSet(progress_.lost_steps);

@@ -48,16 +48,19 @@ class Archiver {
     bool is_audit_due = false;  ///< Once per probe, the audit precedes a backlog of writes.
     TimePoint next_audit_time;  ///< An earlier probe starts no audit.
     bool awaits_retry = false;
-    Step scanned_step;               ///< ArchiveState::kept_steps is complete up to it.
-    Step released_step;              ///< What RetentionState::archived may advance to.
+    Step scanned_step;   ///< ArchiveState::kept_steps is complete up to it.
+    Step released_step;  ///< What RetentionState::archived may advance to.
+    /// What RetentionState::unreleased_steps must be.
+    std::set<std::uint64_t> unreleased_steps;
     std::set<Step> unchecked_steps;  ///< Kept, and on the nodes. The archive may lack them.
     /// When the `unchecked_steps` up to each key were selected.
     std::map<Step, TimePoint> selection_times;
     /// Steps whose records the members lack, with the error. They are tried again after the next probe.
     std::map<Step, std::string> incomplete_steps;
-    Step timed_step;    ///< The last one that --archive-interval has kept. No job starts until that is logged.
-    Step current_step;  ///< Of the last store_step.
-    Step damaged_step;  ///< The last one whose release has found a defect.
+    Step timed_step;         ///< The last one that --archive-interval has kept. No job starts until that is logged.
+    Step logged_timed_step;  ///< The same, once it is logged.
+    Step current_step;       ///< Of the last store_step.
+    Step damaged_step;       ///< The last one whose release has found a defect.
     bool is_release_suspended = false;  ///< Until the next probe, so that a faulty archive causes no busy loop.
     std::set<Step> lost_steps;
     Step audited_step;                   ///< The audit continues below it, and wraps around.
@@ -86,7 +89,16 @@ class Archiver {
 
   /// Returns true while the log lacks a step that --archive-interval keeps.
   [[nodiscard]] bool keep_step_by_time();
+  /// True if a kept step awaits the archive, and would await it longer behind another one.
+  [[nodiscard]] bool has_backlog() const;
+  /// The oldest step that is due for its release, or zero.
+  [[nodiscard]] Step select_released_step() const;
   [[nodiscard]] Step select_unchecked_step() const;
+  /// Takes back the release of the steps that a recomputation stores again, because the archive has failed as a source.
+  void revoke_recomputed_releases();
+  /// Schedules a check of each step that is exempt from its release.
+  void check_unreleased_steps();
+  [[nodiscard]] bool is_released(Step step) const;
   void note_end_of_run();
   void audit_step(Step step, const std::function<void(bool is_present)>& callback);
   void apply_audit(const std::map<Step, bool>& is_present_by_step);
@@ -117,8 +129,9 @@ class Archiver {
   ClusterSource source_;
   ArchiveWriter writer_;
   ConsumerArchiver consumers_{context_, timeouts_, mounts_};
-  Epoch first_epoch_;         ///< Of this incarnation.
-  TimePoint last_keep_time_;  ///< When this root last kept its newest step, or else the time of the first view.
+  Epoch first_epoch_;  ///< Of this incarnation.
+  /// When this node last knew the newest step to be kept. Nothing if that was before its start, for an unknown time.
+  std::optional<TimePoint> last_keep_time_;
   TimePoint retry_deadline_;
   TimePoint time_limit_ = TimePoint::max();
   std::vector<std::string> logged_prefixes_;  ///< Of the warnings that were logged at `warning_time_`.

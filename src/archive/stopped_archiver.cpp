@@ -169,7 +169,8 @@ void StoppedArchiver::add_jobs() {
   // The job may be killed soon. The next one needs the consumers, and resumes from the newest step.
   if (!has_cluster_completed()) jobs.push_back({[this] { write_consumers(); }});
   std::vector<Step> steps = kept_steps_.list_steps();
-  std::erase_if(steps, [&](Step step) { return step <= retention.archived; });
+  std::erase_if(
+      steps, [&](Step step) { return step <= retention.archived && !retention.unreleased_steps.contains(step.value); });
   const auto is_step_of_stop = [&](Step step) {
     return step >= source_.get_acknowledged_step() && retention.end_steps.contains(step.value);
   };

@@ -1,0 +1,15 @@
+# A corrupt archived step was computed again, and then deleted
+
+**Found by** a model tester.
+
+**Symptom.** A resume recomputed the archive's corrupt newest step. The nodes deleted it at once, the run exited with 0, and the step had no intact
+copy.
+
+**Cause.** The step counted as released, and a release could not be taken back.
+
+**Fix.** A recomputation makes the released steps after its source unreleased. They are read back, and written again if necessary. No step is released
+while it is the one from which a recovery would start. See [kept steps](../../kept-steps.md).
+
+**Tests.** `test_recomputed_step_replaces_its_corrupt_archived_copy`, `fault_campaign --kept-steps`.
+
+**Cost.** A new key in the retention state. Nothing without a recomputation.
