@@ -12,7 +12,10 @@ namespace nudge {
 /// The members with a working disk read the steps' metadata, and the tree merges the patch ids.
 class DistinctRecordCounter {
  public:
-  using RecordCounts = std::map<Step, std::uint64_t>;
+  struct RecordCounts {
+    std::map<Step, std::uint64_t> counts;
+    bool is_partial = false;  ///< A disk has stalled or failed during the count, or a segment was replaced.
+  };
 
   DistinctRecordCounter(StorageContext& context, const ReplicaStore& store);
 
@@ -22,11 +25,15 @@ class DistinctRecordCounter {
  private:
   struct PatchSets {
     std::map<Step, std::vector<PatchId>> patches;  ///< Sorted and distinct after merge_result.
+    bool is_partial = false;
     void merge_result(const PatchSets& other);
-    NUDGE_FIELDS(patches)
+    NUDGE_FIELDS(patches, is_partial)
   };
+  struct Listing;
 
   void list_local_patches(const std::vector<Step>& steps, std::function<void(PatchSets)> callback);
+  /// Reads the remaining batches of `listing` one after another, and then calls `callback`.
+  void read_next_batch(const std::shared_ptr<Listing>& listing, const std::function<void()>& callback);
 
   StorageContext& context_;
   const ReplicaStore& store_;

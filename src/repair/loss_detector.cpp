@@ -75,18 +75,22 @@ void LossDetector::check_page(const StepPage& page, const std::map<Step, StepSum
       check_record_count(*commit, sums.all.record_count, false);
     } else if (sums.available.record_count < commit->sum.record_count) {
       check_record_count(*commit, sums.available.record_count, true);
-    } else if (sums.available != commit->sum) {
+    } else if (sums.available != commit->sum && sums.available != commit->listed_sum) {
       listed_commits.emplace_back(*commit, sums);
       listed_steps.push_back(commit->step);
       listed_record_count += sums.available.record_count;
     }
   }
-  counter_.count_records(std::move(listed_steps),
-                         [this, listed_commits, on_completion = std::move(on_completion)](auto record_counts) {
-                           for (const auto& [commit, sums] : listed_commits)
-                             check_record_count(commit, record_counts[commit.step], sums.available != sums.all);
-                           on_completion();
-                         });
+  counter_.count_records(
+      std::move(listed_steps), [this, listed_commits, on_completion = std::move(on_completion)](auto result) {
+        for (const auto& [commit, sums] : listed_commits) {
+          const std::uint64_t record_count = result.counts[commit.step];
+          check_record_count(commit, record_count, result.is_partial || sums.available != sums.all);
+          if (record_count < commit.sum.record_count) continue;
+          std::ranges::lower_bound(saved_commits_, commit.step, {}, &SavedCommit::step)->listed_sum = sums.available;
+        }
+        on_completion();
+      });
 }
 
 void LossDetector::check_record_count(const SavedCommit& commit, std::uint64_t record_count,

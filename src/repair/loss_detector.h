@@ -55,6 +55,7 @@ class LossDetector {
   struct SavedCommit {
     Step step;
     RecordSum sum;
+    RecordSum listed_sum;  ///< With duplicates. A listing has found these records complete.
   };
 
   /// Stops early if this node's commit history is still being fetched.
