@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/step_mark.h"
 #include "storage/messages.h"
 
 namespace nudge {
@@ -23,6 +24,14 @@ struct DiskForecast {
   std::string warning;
   NUDGE_FIELDS(free_bytes, warning)
 };
+
+/// Zero until there are two marks, as one tells no rate.
+double estimate_marked_fraction(const StepSet& marked_steps, Step committed_step) {
+  const std::uint64_t count = marked_steps.count_steps();
+  if (count < 2) return 0;
+  const Step last_step = std::max(committed_step, marked_steps.get_last_step());
+  return static_cast<double>(count - 1) / static_cast<double>(last_step.value - marked_steps.find_successor({}).value);
+}
 
 }  // namespace
 
@@ -47,9 +56,11 @@ std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunS
   } else if (drops_steps && growth_bytes * kept_steps + overlap_bytes > free_bytes) {
     remedy = "Lower --keep-last";
   } else if (drops_steps) {
-    if (settings.keep_every == 0 || usage.has_archive) return std::nullopt;
-    growth_bytes = std::min(growth_bytes, usage.state_bytes / static_cast<double>(settings.keep_every));
-    remedy = "Set --archive DIR, or raise --keep-every";
+    if (usage.has_archive) return std::nullopt;
+    const double periodic_fraction = settings.keep_every == 0 ? 0 : 1 / static_cast<double>(settings.keep_every);
+    growth_bytes = std::min(growth_bytes, usage.state_bytes * (periodic_fraction + usage.marked_fraction));
+    remedy = usage.marked_fraction > periodic_fraction ? "Set --archive DIR, or let the program keep fewer steps"
+                                                       : "Set --archive DIR, or raise --keep-every";
   }
   if (growth_bytes * remaining_steps <= free_bytes) return std::nullopt;
   const double step_count = free_bytes / growth_bytes;
@@ -80,7 +91,8 @@ void DiskForecaster::on_commit(const CommitRecord& commit) {
   }
   const bool has_advanced = stored_step > start_step_ && context_.counters.stored_bytes > start_stored_bytes_;
   if (commit_count_ < kLastMeasuredCommit || now - start_time_ < kMinMeasuredTime || !has_advanced) return;
-  if (std::exchange(is_complete_, true)) return;
+  const bool has_new_mark = context_.platform.archive == nullptr && find_step_mark(commit) == StepMark::kKeep;
+  if (std::exchange(is_complete_, true) && (has_warned_ || !has_new_mark)) return;
   const Member& self = *context_.find_member(context_.messenger.get_self());
   const std::uint64_t step_count = stored_step.value - start_step_.value;
   const DiskUsage usage{
@@ -93,8 +105,10 @@ void DiskForecaster::on_commit(const CommitRecord& commit) {
           std::min(commit.size_bytes * kReplicaCount / context_.view->get_size(), context_.counters.stored_bytes)),
       .step_time = (now - start_time_) / step_count,
       .has_archive = context_.platform.archive != nullptr,
-      .node_name = self.name};
+      .node_name = self.name,
+      .marked_fraction = estimate_marked_fraction(context_.retention.get_logged_state().marked_steps, commit.step)};
   if (const std::optional<std::string> warning = forecast_full_disk(usage, context_.control.get_settings())) {
+    has_warned_ = true;
     context_.messenger.send(context_.view->get_id(0), DiskForecast{usage.free_bytes, *warning});
   }
 }

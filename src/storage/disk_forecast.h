@@ -22,12 +22,14 @@ struct DiskUsage {
   Duration step_time{};
   bool has_archive = false;
   std::string node_name;
+  double marked_fraction = 0;  ///< Of the steps, by keep_step.
 };
 
 /// Says when the disk will be full and which option to set, or nothing if it lasts.
 [[nodiscard]] std::optional<std::string> forecast_full_disk(const DiskUsage& usage, const RunSettings& settings);
 
-/// Measures the first commits of an invocation, on every node. The tree root logs the forecasts.
+/// Measures the first commits of an invocation on every node, and again at each marked step until it has warned. The
+/// tree root logs the forecasts.
 class DiskForecaster {
  public:
   explicit DiskForecaster(const StorageContext& context);
@@ -39,6 +41,7 @@ class DiskForecaster {
   std::optional<std::uint64_t> logged_free_bytes_;  ///< Of the disk with the last logged forecast.
   std::uint64_t commit_count_ = 0;
   bool is_complete_ = false;
+  bool has_warned_ = false;
   Step start_step_;
   TimePoint start_time_;
   std::uint64_t start_stored_bytes_ = 0;

@@ -139,6 +139,19 @@ TEST(DiskForecast, NamesStepAndOption) {
               testing::AllOf(HasSubstr("step 5010"), HasSubstr("Set --archive")));
 }
 
+TEST(DiskForecast, CountsTheStepsThatTheProgramKeeps) {
+  DiskUsage usage{.step = {10},
+                  .free_bytes = 1'000'000'000,
+                  .written_bytes_per_step = 1e6,
+                  .state_bytes = 2e6,
+                  .marked_fraction = 0.1};
+  const RunSettings settings{.final_step = {50000}, .keep_last = 2};
+  EXPECT_THAT(forecast_full_disk(usage, settings).value_or(""),
+              testing::AllOf(HasSubstr("step 5010"), HasSubstr("keep fewer steps")));
+  usage.has_archive = true;
+  EXPECT_EQ(forecast_full_disk(usage, settings), std::nullopt);
+}
+
 TEST(DiskForecast, IncludesTheOverlapOfTwoSegments) {
   const DiskUsage usage{{10}, 1'000'000'000, 1e6, 9e8, 36s};
   EXPECT_THAT(forecast_full_disk(usage, {.final_step = {5000}, .keep_last = 1}).value_or(""), HasSubstr("Add nodes"));
