@@ -27,6 +27,7 @@ struct CampaignOptions {
   bool has_paused_stop = false;
   bool has_lost_records = false;
   bool has_marked_steps = false;
+  bool has_kept_steps = false;
   bool is_unattended = false;
   bool has_archive = false;
   std::size_t nodes_per_rack = 0;
@@ -43,6 +44,7 @@ int run_seed(const CampaignOptions& options, std::uint64_t seed) {
                            : options.has_paused_stop  ? generate_paused_stop_scenario(seed)
                            : options.has_lost_records ? generate_lost_records_scenario(seed)
                            : options.has_marked_steps ? generate_marked_steps_scenario(seed)
+                           : options.has_kept_steps   ? generate_kept_steps_scenario(seed)
                            : options.is_unattended    ? generate_unattended_scenario(seed)
                                                       : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
@@ -133,6 +135,8 @@ int main(int argc, char** argv) {
       .add_flag("--lost-records", options.has_lost_records, "All copies of a record are lost, and are computed again")
       ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults", "--paused-stop");
   parser.add_flag("--marked-steps", options.has_marked_steps, "The application calls keep_step and end_run")
+      ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults", "--paused-stop", "--lost-records");
+  parser.add_flag("--kept-steps", options.has_kept_steps, "Adds --archive-interval, prune rules and damaged archives")
       ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults", "--paused-stop", "--lost-records");
   parser.add_flag("--unattended", options.is_unattended, "Only --restart, --max-pause and requeues start nodes again")
       ->excludes("--fault-count", "--fault-kinds", "--turnover", "--disk-faults", "--paused-stop", "--lost-records");

@@ -5,6 +5,7 @@
 
 #include "simulator/checkers/paused_stop_checker.h"
 #include "simulator/intercepted_application.h"
+#include "simulator/testing/damaged_archive.h"
 #include "simulator/testing/disk_faults.h"
 #include "simulator/testing/lost_records.h"
 #include "simulator/testing/machine_turnover.h"
@@ -235,6 +236,30 @@ FaultScenario generate_marked_steps_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+FaultScenario generate_kept_steps_scenario(std::uint64_t seed) {
+  SeededRandom random(mix_bits(seed + 7));
+  const bool has_damaged_archive = random.draw_boolean(0.3);
+  FaultScenario scenario =
+      has_damaged_archive ? generate_paused_stop_scenario(seed) : generate_marked_steps_scenario(seed);
+  ClusterOptions& cluster = scenario.simulation.cluster;
+  RunSettings& settings = cluster.node.control.settings;
+  cluster.machine.has_archive = true;
+  cluster.node.control.settings_request.assumed[kArchiveIntervalSetting] =
+      fmt::to_string(to_seconds(random.draw_log_uniform(100ms, 10s)));
+  if (scenario.resumed_step_count > 0)
+    scenario.settings_change.prune_rule = {
+        {random.draw_index(settings.final_step.value)}, random.draw_integer(0, 3), {}, random.draw_boolean(0.7)};
+  if (!has_damaged_archive) return scenario;
+  scenario.has_paused_stop = false;
+  scenario.has_damaged_archive = true;
+  settings.keep_last = random.draw_integer(1, 2);
+  cluster.node.recovery_timeouts.recomputation_delay = random.draw_log_uniform(1ms, 10s);
+  for (Step step{1}; step <= settings.final_step; step = step + 1) {
+    if (random.draw_boolean(0.1)) scenario.step_marks[step] = StepMark::kKeep;
+  }
+  return scenario;
+}
+
 std::string describe_scenario(const FaultScenario& scenario) {
   const ClusterOptions& cluster = scenario.simulation.cluster;
   const RunSettings& settings = cluster.node.control.settings;
@@ -270,6 +295,7 @@ std::uint64_t run_fault_scenario(const FaultScenario& scenario, ClusterObserver*
   if (scenario.has_disk_faults) inject_disk_faults(run, scenario.simulation.cluster.simulator.seed);
   const std::uint64_t seed = scenario.simulation.cluster.simulator.seed;
   if (scenario.has_lost_records && scenario.resumed_step_count == 0) run_record_loss(run, expected, seed);
+  if (scenario.has_damaged_archive) damage_released_steps(run, seed);
   if (scenario.is_unattended) run_unattended_job(run, seed);
   std::vector<Step> stop_steps;
   if (scenario.has_paused_stop) stop_steps = run_paused_stop(run, expected, scenario.simulation.cluster.simulator.seed);

@@ -22,6 +22,7 @@ struct FaultScenario {
   bool has_disk_faults = false;          ///< See inject_disk_faults.
   bool has_paused_stop = false;          ///< See run_paused_stop.
   bool has_lost_records = false;         ///< See run_record_loss. With a resume, it follows that.
+  bool has_damaged_archive = false;      ///< See damage_released_steps.
   bool is_unattended = false;            ///< See run_unattended_job.
 };
 
@@ -36,6 +37,9 @@ struct FaultScenario {
 [[nodiscard]] FaultScenario generate_lost_records_scenario(std::uint64_t seed);
 /// A scenario of another kind, whose commits are further apart, and whose application keeps some steps and ends early.
 [[nodiscard]] FaultScenario generate_marked_steps_scenario(std::uint64_t seed);
+/// A scenario of generate_marked_steps_scenario with an --archive-interval, whose resume prunes the nodes but not their
+/// marked steps. Or a tiny workload with the faults of damage_released_steps.
+[[nodiscard]] FaultScenario generate_kept_steps_scenario(std::uint64_t seed);
 /// The steps of generate_turnover_scenario, with the faults of run_unattended_job.
 [[nodiscard]] FaultScenario generate_unattended_scenario(std::uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
