@@ -15,8 +15,7 @@ last setup step. Within a process, each read also compares the modification time
 **Cells beyond the boxes** repeat the coarse value. The library's prolongation needs the neighbors' ghost cells, which setup steps do not exchange, and limiting each component
 alone could leave an inadmissible state.
 
-**One library.** The NetCDF library reads HDF5 files too, so the HDF5 library is not loaded directly. It refuses a truncated HDF5 file, but reads the missing part of a classic
-file as zeros, without an error. So the reader computes the least size of such a file from its header. The test removes one byte.
+**One library.** At first the NetCDF library read all arrays, since it reads HDF5 files too. That [failed for ordinary HDF5 files](reading-hdf5-directly.md).
 
 **Tried with** plotfiles that AMReX 27.01 wrote on 1 to 3 ranks (doubles, big-endian floats, no FAB headers, 3D with a ratio of 4, boxes of 6 cells on patches of 8), and an output
 file of BOUT++'s blob2d. They are in `tests/import_samples`.

@@ -11,11 +11,13 @@ SimulationBase create_simulation(nudge::Parameters& input) {
                  input.get_integer(key + ".z", default_value)};
   };
   const double size = input.get_number("size", 1);
-  SimulationBase simulation(input.get_integer("dimensions", 2, 2, 3), {.root_patches = get_index("roots", 2),
-                                                                       .patch_cells = input.get_integer("cells", 8),
-                                                                       .max_level = input.get_integer("max_level", 0),
-                                                                       .upper = {size, size, size},
-                                                                       .step_count = 4});
+  SimulationBase simulation(input.get_integer("dimensions", 2, 2, 3),
+                            {.root_patches = get_index("roots", 2),
+                             .patch_cells = input.get_integer("cells", 8),
+                             .max_level = input.get_integer("max_level", 0),
+                             .upper = {size, size, size},
+                             .step_count = 4,
+                             .refined_axes = {true, input.get_boolean("refines_y", true), true}});
   const Field density = simulation.add_field("density", {.halo_width = 1});
   const Field momentum = simulation.add_field("momentum", {.component_count = 2});
   const Scalar time = simulation.add_scalar("time");

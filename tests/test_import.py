@@ -481,3 +481,19 @@ def test_running_nodes_neither_lock_the_file_nor_keep_it_in_the_library(processe
         return subprocess.run(["ls", "-l", f"/proc/{pid}/fd"], capture_output=True, text=True).stdout.count("input.nc")
 
     wait_until(lambda: count_descriptors() == 1, "the HDF5 library has closed the file and freed its cache")
+
+
+@pytest.mark.parametrize("bound, expected_code", [(float(np.float32(0.1)), 0), (0.10000001, 1)])
+def test_plotfile_with_single_precision_bounds_is_imported(tmp_path, bound, expected_code):
+    path = extract_sample(tmp_path, "amrex_2d_float")
+    lines = (path / "Header").read_text().splitlines(keepends=True)
+    lines[9] = f"{bound} {bound}\n"
+    (path / "Header").write_text("".join(lines))
+    run_program(PROGRAM, "reference", *format_overrides({**PLOTFILE, "import.path": path, "size": 0.1}),
+                expected_code=expected_code)
+
+
+def test_finer_cells_along_an_unrefined_axis_are_refused(tmp_path):
+    overrides = {**PLOTFILE, "import.path": extract_sample(tmp_path, "amrex_2d"), "refines_y": "false"}
+    result = run_program(PROGRAM, "reference", *format_overrides(overrides), expected_code=1)
+    assert "its level 1 has different values in one cell of the mesh" in result.stderr and result.stdout == ""

@@ -89,6 +89,7 @@ class TableReader {
     const toml::node* node = find_table(key);
     const std::string* text = find_input_override(source_name_, prefix_ + std::string(key));
     if (text == nullptr) return node;
+    detail::exclude_override_from_identity(prefix_ + std::string(key));  // The configuration has the parsed value.
     toml::table parsed = detail::is_toml_value(*text) ? toml::parse("value = " + *text) : toml::table{{"value", *text}};
     return overrides_.emplace(key, std::move(parsed)).first->second.get("value");
   }

@@ -8,10 +8,15 @@ namespace nudge {
 
 /// Returns the VALUE of `--set key=VALUE`, or null. Only the function that creates the application gets values, and
 /// only if `input_path` is its ApplicationOptions::workload_path. They are valid until it returns. The command then
-/// fails if it has not asked for every KEY.
+/// fails if it has not asked for every KEY. VALUE becomes part of the run identity, unless the application's
+/// configuration has an entry KEY.
 [[nodiscard]] const std::string* find_input_override(const std::filesystem::path& input_path, const std::string& key);
 
 namespace detail {
+
+/// Keeps a --set value of `key` out of the run identity. For a key that the configuration covers in another way, or
+/// that does not affect the output.
+void exclude_override_from_identity(const std::string& key);
 
 /// True if "value = " + `text` is a TOML document with one value and no comment. Other text is a string as it is.
 [[nodiscard]] bool is_toml_value(const std::string& text);

@@ -72,7 +72,8 @@ class Client:
         else:
             raise ValueError("pass either directory, or both addresses and secret_file")
         self._cache = ClientCache(is_persistent=directory is None)
-        self._environment = {"NUDGE_PRINT_EXIT_CODE": "1", "NUDGE_CLIENT_CACHE": self._cache.path}
+        self._environment = {"NUDGE_PRINT_EXIT_CODE": "1", "NUDGE_RESULTS_ONLY": "1",
+                             "NUDGE_CLIENT_CACHE": self._cache.path}
 
     def get_status(self) -> dict[str, Any]:
         """Returns the object of `status --json`."""

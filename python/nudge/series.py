@@ -14,7 +14,10 @@ Series = dict[str, npt.NDArray[np.float64] | npt.NDArray[np.int64]]
 
 
 def parse_series(text: str) -> Series:
-    """The columns NAME[0], NAME[1] and so on become one array NAME, indexed [row, element]."""
+    """The columns NAME[0], NAME[1] and so on become one array NAME, indexed [row, element].
+
+    They keep their names if there is also a column NAME.
+    """
     stream = io.StringIO(text, newline="")
     names = next(csv.reader(stream))
     has_rows = stream.tell() < len(text)
@@ -26,11 +29,12 @@ def parse_series(text: str) -> Series:
         end = column
         while end < len(names) and names[end] == f"{vector_name}[{end - column}]":
             end += 1
-        if end - column > 1:
+        if end - column > 1 and vector_name not in names:
             series[vector_name] = table[:, column:end]
+            column = end
         else:
             series[names[column]] = table[:, column]
-        column = max(end, column + 1)
+            column += 1
     return series
 
 

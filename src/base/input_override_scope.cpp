@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <mutex>
+
 #include "base/check.h"
 #include "nudge/input_overrides.h"
 
@@ -10,6 +12,9 @@ namespace nudge {
 namespace {
 
 thread_local InputOverrideScope* active_override_scope = nullptr;
+
+std::mutex identity_overrides_mutex;
+std::map<std::string, std::string> identity_overrides;
 
 }  // namespace
 
@@ -36,6 +41,21 @@ void InputOverrideScope::refuse_unread_keys() const {
       throw_error("--set {0}={1}: unknown key {0}; the keys are {2}", key, value, fmt::join(read_keys_, ", "));
     }
   }
+}
+
+void InputOverrideScope::publish_identity_overrides() const {
+  const std::lock_guard lock(identity_overrides_mutex);
+  identity_overrides = options_.overrides;
+  for (const std::string& key : excluded_keys_) identity_overrides.erase(key);
+}
+
+std::map<std::string, std::string> get_identity_overrides() {
+  const std::lock_guard lock(identity_overrides_mutex);
+  return identity_overrides;
+}
+
+void detail::exclude_override_from_identity(const std::string& key) {
+  if (active_override_scope != nullptr) active_override_scope->exclude_key(key);
 }
 
 const std::string* find_input_override(const std::filesystem::path& input_path, const std::string& key) {

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "graph/application_scope.h"
 #include "importing/netcdf_library.h"
+#include "invocation/output.h"
 #include "nudge/main.h"
 #include "platform/fault_hooks.h"
 #include "platform/inherited_state.h"
@@ -20,6 +21,7 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
   normalize_inherited_state();
   limit_library_threads();
   disable_hdf5_file_locks();
+  const SubcommandOutputScope output_scope;
   const ExitGuard exit_guard;
   suspend_application_traps();
   const absl::Cleanup restore_traps = resume_application_traps;
@@ -29,6 +31,7 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
     InputOverrideScope override_scope(options);
     auto application = create_application(options);
     override_scope.refuse_unread_keys();
+    override_scope.publish_identity_overrides();
     return application;
   };
   // Some processes create the application twice, and its constants must equal those of the others.

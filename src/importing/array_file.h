@@ -30,8 +30,8 @@ class ArrayFile {
   [[nodiscard]] virtual std::vector<Index> list_level_shapes() const = 0;
   /// True if `level` has one of `cells`.
   [[nodiscard]] virtual bool has_cells(std::size_t level, const Box& cells) const = 0;
-  /// One of the boxes of cells that `level` has. Empty if it has none.
-  [[nodiscard]] virtual Box get_first_box(std::size_t level) const = 0;
+  /// The boxes of cells that `level` has.
+  [[nodiscard]] virtual std::vector<Box> list_boxes(std::size_t level) const = 0;
   /// Sets those of `cells` that `level` has, in one view per variable.
   virtual void read_values(std::size_t level, const Box& cells, std::span<const int> variables,
                            std::span<const OutputView> outputs) const = 0;

@@ -47,16 +47,13 @@ std::string describe_storage_error(const Hdf5Handle& properties) {
 }
 
 /// HDF5 decompresses a whole chunk for each read, unless its cache has room for that chunk. So the cache holds the
-/// chunks of one read of `shape`, and up to 128 MiB for those of the reads nearby. Nothing if there is no filter.
+/// chunks of one read of `shape`, and up to 128 MiB for those of the reads nearby. Nothing if the default suffices.
 std::optional<std::size_t> compute_chunk_cache_bytes(const Hdf5Handle& dataset, const StoredVariable& variable,
                                                      std::span<const std::size_t> shape) {
   constexpr std::size_t kMaxNearbyBytes = 128 << 20;
   constexpr std::size_t kNearbyReadCount = 16;
   const Hdf5Handle properties("H5Dget_create_plist", dataset.get_id());
-  if (call_hdf5("H5Pget_layout", properties.get_id()) != kHdf5ChunkedLayout ||
-      call_hdf5("H5Pget_nfilters", properties.get_id()) == 0) {
-    return std::nullopt;
-  }
+  if (call_hdf5("H5Pget_layout", properties.get_id()) != kHdf5ChunkedLayout) return std::nullopt;
   std::vector<Hdf5Size> chunk_shape(shape.size());
   call_hdf5("H5Pget_chunk", properties.get_id(), static_cast<int>(shape.size()), chunk_shape.data());
   std::size_t read_bytes = variable.type.value().size_bytes;
@@ -68,7 +65,8 @@ std::optional<std::size_t> compute_chunk_cache_bytes(const Hdf5Handle& dataset, 
     read_bytes *= chunk_shape[index] *
                   std::min(count_chunks(shape[index] - 1) + 1, count_chunks(variable.dimensions[index].length));
   }
-  // The components of a field share a dataset, and are read in turn.
+  // Without a filter, HDF5 reads only the selected rows of a chunk that exceeds the cache.
+  if (read_bytes > kMaxNearbyBytes && call_hdf5("H5Pget_nfilters", properties.get_id()) == 0) return std::nullopt;
   return std::max(read_bytes, std::min(kNearbyReadCount * read_bytes, kMaxNearbyBytes));
 }
 

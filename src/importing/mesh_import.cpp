@@ -75,6 +75,7 @@ class MatchedFile {
     match_fields(options.variables);
     match_scalars(options.variables);
     check_first_repeated_cells();
+    has_patches_as_boxes_ = is_each_box_a_patch();
     fingerprint_ = file_->compute_fingerprint();
     release_resources();
   }
@@ -82,6 +83,7 @@ class MatchedFile {
   void release_resources() const { file_->release_resources(); }
 
   [[nodiscard]] const std::string& get_fingerprint() const { return fingerprint_; }
+  [[nodiscard]] bool has_patches_as_boxes() const { return has_patches_as_boxes_; }
 
   [[nodiscard]] bool has_finer_cells(const PatchLocation& location) const {
     for (std::size_t index = 0; index < levels_.size(); ++index) {
@@ -147,11 +149,24 @@ class MatchedFile {
     });
   }
 
+  [[nodiscard]] bool is_each_box_a_patch() const {
+    for (std::size_t index = 0; index < levels_.size(); ++index) {
+      const Index shape = refine_cells(program_.topology.get_cell_box(), repeat_shifts_[index]).upper;
+      for (const Box& box : file_->list_boxes(index)) {
+        for (int axis = 0; axis < 3; ++axis) {
+          if (box.get_extent(axis) != shape[axis] || box.lower[axis] % shape[axis] != 0) return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /// Refuses nearly every file whose cells are finer instead of repeated, before the run starts.
   void check_first_repeated_cells() const {
     for (std::size_t index = 0; index < levels_.size(); ++index) {
-      Box cells = file_->get_first_box(index);
-      if (repeat_shifts_[index] == Index{} || cells.is_empty()) continue;
+      const std::vector<Box> boxes = file_->list_boxes(index);
+      if (repeat_shifts_[index] == Index{} || boxes.empty()) continue;
+      Box cells = boxes.front();
       for (int axis = 0; axis < 3; ++axis) {
         cells.lower[axis] >>= repeat_shifts_[index][axis];
         cells.upper[axis] = std::min(((cells.upper[axis] - 1) >> repeat_shifts_[index][axis]) + 1,
@@ -257,6 +272,7 @@ class MatchedFile {
   const Program& program_;
   std::unique_ptr<ArrayFile> file_;
   std::string fingerprint_;
+  bool has_patches_as_boxes_ = false;
   std::vector<int> levels_;                        ///< By level of the file: that of the mesh.
   std::vector<Index> repeat_shifts_;               ///< By level of the file. See find_repeat_shifts.
   std::vector<std::pair<Field, int>> components_;  ///< Those that are imported.
@@ -288,6 +304,9 @@ class FileImport final : public InitialData {
   }
   [[nodiscard]] bool has_finer_cells(const PatchLocation& location) const override {
     return use_file([&](const MatchedFile& file) { return file.has_finer_cells(location); });
+  }
+  [[nodiscard]] bool has_patches_as_boxes() const override {
+    return use_file([](const MatchedFile& file) { return file.has_patches_as_boxes(); });
   }
   void read_patch(PatchStage& stage, PatchEditor& patch) const override {
     use_file([&](const MatchedFile& file) { file.read_patch(stage, patch); });

@@ -107,7 +107,9 @@ class NetcdfArrays final : public ArrayFile {
 
   [[nodiscard]] std::vector<Index> list_level_shapes() const override { return {domain_.root_shape}; }
   [[nodiscard]] bool has_cells(std::size_t /*level*/, const Box& /*cells*/) const override { return true; }
-  [[nodiscard]] Box get_first_box(std::size_t /*level*/) const override { return {{}, domain_.root_shape}; }
+  [[nodiscard]] std::vector<Box> list_boxes(std::size_t /*level*/) const override {
+    return {Box{{}, domain_.root_shape}};
+  }
 
   void read_values(std::size_t /*level*/, const Box& cells, std::span<const int> variables,
                    std::span<const OutputView> outputs) const override {

@@ -1,4 +1,5 @@
-// The NetCDF library. It is loaded on first use, so that programs which use no such file do not depend on it.
+// The NetCDF library, with the HDF5 library that it links. It is loaded on first use, so that programs which use no
+// such file do not depend on it.
 #pragma once
 
 namespace nudge {

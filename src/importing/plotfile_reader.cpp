@@ -59,6 +59,7 @@ class GridIndex {
       find_buckets(boxes_[index]).for_each_index([&](const Index& bucket) { buckets_[bucket].push_back(index); });
   }
 
+  [[nodiscard]] const std::vector<Box>& get_boxes() const { return boxes_; }
   /// The indices of the grids that have one of `cells`, ascending.
   [[nodiscard]] std::vector<std::size_t> find_grids(const Box& cells) const {
     std::vector<std::size_t> indices;
@@ -130,9 +131,8 @@ class PlotfileReader final : public ArrayFile {
     return !levels_[level].index.find_grids(cells).empty();
   }
 
-  [[nodiscard]] Box get_first_box(std::size_t level) const override {
-    const std::vector<PlotfileGrid>& grids = levels_[level].header.grids;
-    return grids.empty() ? Box{} : translate_box(grids.front().cells, header_.domains[level].lower, -1);
+  [[nodiscard]] std::vector<Box> list_boxes(std::size_t level) const override {
+    return levels_[level].index.get_boxes();
   }
 
   void read_values(std::size_t level, const Box& cells, std::span<const int> variables,

@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <climits>
 #include <cstdio>
+#include <cstdlib>
+#include <iostream>
 #include <optional>
 #include <random>
 #include <system_error>
@@ -14,6 +16,10 @@
 #include "base/check.h"
 #include "platform/directory.h"
 #include "telemetry/report.h"
+
+// Null unless the application links libgfortran.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-*,readability-*)
+extern "C" [[gnu::weak]] void _gfortran_flush_i4(const int* unit);
 
 namespace nudge {
 namespace {
@@ -25,6 +31,22 @@ constexpr std::uint64_t kMaxPendingOutputBytes = 256 << 10;
 
 /// What was stdout when the process started.
 int result_descriptor = STDOUT_FILENO;
+
+/// The stdout of a subcommand, while descriptor 1 is stderr outside a SubcommandOutputScope.
+int hidden_stdout_descriptor = -1;
+
+/// If it fails, stdout stays as it is.
+void hide_stdout() {
+  if (hidden_stdout_descriptor >= 0) return;
+  hidden_stdout_descriptor = fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  if (hidden_stdout_descriptor >= 0) dup2(STDERR_FILENO, STDOUT_FILENO);
+}
+
+/// Runs before the application's static initializers, since `main` may flush what it prints. Without the variable, the
+/// program might not call run_main, and must keep its stdout.
+[[gnu::constructor(101)]] void hide_stdout_on_request() {
+  if (std::getenv("NUDGE_RESULTS_ONLY") != nullptr) hide_stdout();
+}
 
 /// /dev/stdout and /dev/fd/N name an open descriptor, also when they link to a regular file.
 std::optional<int> find_named_descriptor(std::filesystem::path path) {
@@ -45,6 +67,27 @@ bool is_written_directly(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+void flush_stream_buffers() {
+  std::fflush(nullptr);
+  if (_gfortran_flush_i4 != nullptr) _gfortran_flush_i4(nullptr);
+}
+
+SubcommandOutputScope::SubcommandOutputScope() {
+  hide_stdout();
+  std::cout.flush();
+  flush_stream_buffers();
+  std::clearerr(stdout);  // A failed write to stderr is no error of the subcommand.
+  if (hidden_stdout_descriptor < 0) return;
+  dup2(hidden_stdout_descriptor, STDOUT_FILENO);
+  close(std::exchange(hidden_stdout_descriptor, -1));
+}
+
+SubcommandOutputScope::~SubcommandOutputScope() {
+  std::cout.flush();
+  std::fflush(stdout);
+  hide_stdout();
+}
 
 void redirect_application_output() {
   result_descriptor = fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0);

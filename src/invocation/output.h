@@ -12,6 +12,19 @@ namespace nudge {
 
 struct RunTotals;
 
+/// Flushes the C streams and Fortran units.
+void flush_stream_buffers();
+
+/// Keeps what `main` prints out of the results of a subcommand. What is still buffered goes to stderr, and so does all
+/// that is printed after the scope.
+class SubcommandOutputScope {
+ public:
+  SubcommandOutputScope();
+  SubcommandOutputScope(const SubcommandOutputScope&) = delete;
+  SubcommandOutputScope& operator=(const SubcommandOutputScope&) = delete;
+  ~SubcommandOutputScope();
+};
+
 /// From now on, what the process prints goes to stderr. Only step lines and an OutputFile reach the former stdout.
 void redirect_application_output();
 /// Throws Error if a write to stdout has failed, unless it is redirected.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/input_override_scope.h"
 #include "client/stored_cluster.h"
 #include "consensus/run_origin.h"
 #include "invocation/loaded_objects.h"
@@ -82,6 +83,10 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
   identity[kScaleKey] = std::to_string(scale);
   identity[kInitialPatchCountKey] = std::to_string(application.get_initial_patch_count());
   for (const auto& [name, value] : application.get_configuration()) identity[kConfigurationPrefix + name] = value;
+  // The configuration may have only the hash of the input file.
+  for (const auto& [key, value] : get_identity_overrides()) {
+    if (!identity.contains(kConfigurationPrefix + key)) identity["--set " + key] = value;
+  }
   return identity;
 }
 

@@ -24,6 +24,8 @@ class InitialData {
   [[nodiscard]] virtual std::string get_fingerprint() const = 0;
   /// True if a setup step has to refine the patch.
   [[nodiscard]] virtual bool has_finer_cells(const PatchLocation& location) const = 0;
+  /// True if each box of the file is one patch of the mesh, as in an export.
+  [[nodiscard]] virtual bool has_patches_as_boxes() const = 0;
   /// Replaces values that the initializer has set.
   virtual void read_patch(PatchStage& stage, PatchEditor& patch) const = 0;
   /// Frees the caches of read_patch if it was not called for a while. Cheap enough to call in every stage.

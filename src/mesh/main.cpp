@@ -1,5 +1,6 @@
 #include "nudge/main.h"
 
+#include "nudge/input_overrides.h"
 #include "nudge/mesh.h"
 
 namespace nudge {
@@ -30,6 +31,8 @@ int mesh::detail::run_simulation_main(int argc, char** argv, const SimulationFac
     for (const auto& [key, value] : parameters.get_used_values()) simulation->add_configuration("input." + key, value);
     simulation->read_import_options(parameters);
     parameters.refuse_unknown_keys();
+    // An imported file is identified by its content.
+    for (const auto& entry : parameters.get_used_values()) nudge::detail::exclude_override_from_identity(entry.first);
     return check_program(simulation);
   });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <system_error>
 
 namespace nudge::mesh {
@@ -26,6 +27,17 @@ void append_elements(const detail::MemberLayout& member, const std::byte* partic
     values.push_back(load_element(particle + member.offset + element * (member.type.back() - '0')));
 }
 
+/// Appends "_" to each name that an earlier one has, or that readers give the id or the position.
+void make_attribute_names_distinct(std::vector<std::string>& names, int dimension_count) {
+  std::set<std::string> earlier_names{"id", "cpu", "position_x", "position_y"};
+  if (dimension_count == 3) earlier_names.insert("position_z");
+  std::set<std::string> reserved_names(names.begin(), names.end());
+  for (std::string& name : names) {
+    if (earlier_names.insert(name).second) continue;
+    while (!reserved_names.insert(name).second) name += '_';
+  }
+}
+
 }  // namespace
 
 std::ofstream open_plotfile_part(const std::filesystem::path& path) {
@@ -48,6 +60,7 @@ ParticleFileWriter::ParticleFileWriter(StoredSpecies species, int dimension_coun
     for (std::size_t element = 0; element < member.element_count; ++element)
       attribute_names_.push_back(member.element_count == 1 ? member.name : fmt::format("{}_{}", member.name, element));
   }
+  make_attribute_names_distinct(attribute_names_, dimension_count);
 }
 
 void ParticleFileWriter::add_patch(std::span<const std::vector<std::byte>> blocks) {

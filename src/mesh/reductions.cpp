@@ -31,6 +31,8 @@ struct RetryRounds {
 struct ContributionFlags {
   bool is_open;
   bool was_open_before_retry;
+  bool has_contributed;
+  bool had_contributed_before_retry;
 };
 
 /// A view of a reduction's history_block: the values, their backup from before the current retry, and the flags.
@@ -50,16 +52,25 @@ class ReductionHistory {
   }
   /// By contributor.
   [[nodiscard]] std::span<ContributionFlags> get_flags() const { return flags_; }
+  [[nodiscard]] bool has_contribution() const {
+    return std::ranges::any_of(flags_, &ContributionFlags::has_contributed);
+  }
   void close_contributions() const {
     for (ContributionFlags& flags : flags_) flags.is_open = false;
   }
   void save_backup() const {
     std::ranges::copy(values_.first(values_.size() / 2), get_backup_values().begin());
-    for (ContributionFlags& flags : flags_) flags.was_open_before_retry = flags.is_open;
+    for (ContributionFlags& flags : flags_) {
+      flags.was_open_before_retry = flags.is_open;
+      flags.had_contributed_before_retry = flags.has_contributed;
+    }
   }
   void restore_backup() const {
     std::ranges::copy(get_backup_values(), values_.begin());
-    for (ContributionFlags& flags : flags_) flags.is_open = flags.was_open_before_retry;
+    for (ContributionFlags& flags : flags_) {
+      flags.is_open = flags.was_open_before_retry;
+      flags.has_contributed = flags.had_contributed_before_retry;
+    }
   }
 
  private:
@@ -100,7 +111,10 @@ class StoreReductionsOperation final : public Operation {
     task_type_ = program.add_task_type(name, [this](const PatchStage& stage, TaskContext& task) {
       for (const Reduction reduction : reductions_) {
         const ReductionSpec& spec = stage.program.reductions[reduction.index];
-        submit_stored_round(stage, task, reduction, open_history(spec, task).get_combined_values());
+        const ReductionHistory history = open_history(spec, task);
+        // Without a contribution the stored result is empty, unless a later step awaits it and gets the identity.
+        if (spec.lag > 0 || history.has_contribution())
+          submit_stored_round(stage, task, reduction, history.get_combined_values());
       }
       submit_scalars(stage, task);
     });
@@ -298,6 +312,7 @@ void submit_contributions(const PatchStage& stage, TaskContext& task, std::span<
       const auto own_index = static_cast<std::size_t>(&contributor - spec.contributors.data());
       std::ranges::copy(elements, history.get_contribution(own_index).begin());
       history.get_flags()[own_index].is_open = true;
+      history.get_flags()[own_index].has_contributed = true;
       for (std::size_t index = 0; index < spec.contributors.size(); ++index) {
         if (index == own_index || !history.get_flags()[index].is_open) continue;
         combine_elements(spec, history.get_contribution(index).data(), elements.data());

@@ -55,6 +55,9 @@ void RefinementBuffer::declare_messages(int round, StageBuilder& builder) const 
 }
 
 Refinement RefinementBuffer::run_round(int round, TaskContext& task, Refinement tag, Refinement change) const {
+  // Such a file has its buffer already, which would otherwise grow with each export and import.
+  const InitialData* data = stage_.program.initial_data.get();
+  if (data != nullptr && stage_.is_setup_step() && data->has_patches_as_boxes()) return change;
   const MeshOptions& options = stage_.program.topology.get_options();
   const int level = stage_.get_location().level;
   const int size = 1 << (options.max_level - level);

@@ -173,7 +173,10 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
     configuration[fmt::format("amr.scalar.{}.name", index)] = program.scalars[index].name;
   }
   for (std::size_t index = 0; index < program.reductions.size(); ++index) {
-    configuration[fmt::format("amr.reduction.{}.name", index)] = program.reductions[index].name;
+    const ReductionSpec& spec = program.reductions[index];
+    const bool is_stored = spec.lifetime == Lifetime::kPersistent && !spec.contributors.empty();
+    configuration[fmt::format("amr.reduction.{}.name", index)] = spec.name;
+    configuration[fmt::format("amr.reduction.{}.stored_size", index)] = fmt::to_string(is_stored ? spec.size : 0);
   }
   for (const auto& [name, block] : program.cache_blocks)
     configuration[fmt::format("amr.cache_block.{}.name", block)] = name;

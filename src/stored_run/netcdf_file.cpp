@@ -24,7 +24,7 @@ constexpr std::array kHiddenWriteErrors{ENOSPC, EDQUOT, EFBIG, EIO, EROFS, ESTAL
 /// HDF5 keeps the identifier of a file that it has failed to close, and its exit handler crashes on that.
 void skip_hdf5_exit_handler() {
   const auto end_process = [](int status, void* /*argument*/) {
-    std::fflush(nullptr);
+    flush_stream_buffers();
     exit_immediately(status);
   };
   on_exit(end_process, nullptr);

@@ -1,5 +1,6 @@
 #include "stored_run/series_table.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
@@ -21,6 +22,32 @@ struct SeriesColumns {
   std::size_t element_count = 1;
 };
 
+/// Keeps the columns NAME[0], NAME[1] and so on of a reduction with several elements apart from all others.
+class SeriesNames {
+ public:
+  /// Returns false if `columns` would be confused with earlier ones.
+  bool try_reserve_name(const SeriesColumns& columns) {
+    const std::string& name = columns.name;
+    const std::size_t bracket_offset = name.ends_with(']') ? name.rfind('[') : std::string::npos;
+    const bool is_indexed = bracket_offset != std::string::npos;
+    const bool is_confused = columns.element_count > 1
+                                 ? indexed_stems_.contains(name)
+                                 : is_indexed && vector_names_.contains(name.substr(0, bracket_offset));
+    if (is_confused || !names_.insert(name).second) return false;
+    if (columns.element_count > 1) {
+      vector_names_.insert(name);
+    } else if (is_indexed) {
+      indexed_stems_.insert(name.substr(0, bracket_offset));
+    }
+    return true;
+  }
+
+ private:
+  std::set<std::string> names_{"step"};
+  std::set<std::string> vector_names_;
+  std::set<std::string> indexed_stems_;  ///< The B of a single column B[0].
+};
+
 /// The scalars, then the reductions by round.
 std::vector<SeriesColumns> list_series(const mesh::Configuration& configuration,
                                        const std::vector<ReductionResult>& results) {
@@ -29,9 +56,14 @@ std::vector<SeriesColumns> list_series(const mesh::Configuration& configuration,
     scalars[index] = {name, mesh::kScalarRound, index};
   }
   std::map<std::uint64_t, SeriesColumns> reductions;
-  for (const char* prefix : {"reduction.", "amr.reduction."}) {
+  for (const std::string prefix : {"reduction.", "amr.reduction."}) {
     for (const auto& [name, round] : mesh::find_stored_indices(configuration, prefix)) {
-      reductions[round] = {.name = name, .round = round, .element_count = results.empty() ? 1U : 0U};
+      // Only the mesh library gives the size, and up to release 0.2 it did not. Then only a result shows the lifetime.
+      std::size_t element_count = 0;
+      if (!absl::SimpleAtoi(mesh::get_entry(configuration, fmt::format("{}{}.stored_size", prefix, round)),
+                            &element_count))
+        element_count = results.empty() || !prefix.starts_with("amr.") ? 1 : 0;
+      reductions[round] = {.name = name, .round = round, .element_count = element_count};
     }
   }
   for (const auto& [key, values] : results) {
@@ -41,11 +73,11 @@ std::vector<SeriesColumns> list_series(const mesh::Configuration& configuration,
     element_count = std::max(element_count, values.size());
   }
   std::vector<SeriesColumns> series;
-  std::set<std::string> names{"step"};
+  SeriesNames names;
   for (auto* group : {&scalars, &reductions}) {
     for (auto& [index, columns] : *group) {
       if (columns.element_count == 0) continue;  // Its lifetime is kStep.
-      while (!names.insert(columns.name).second) columns.name += '_';
+      while (!names.try_reserve_name(columns)) columns.name += '_';
       series.push_back(std::move(columns));
     }
   }

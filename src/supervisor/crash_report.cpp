@@ -16,10 +16,6 @@
 #include "platform/linux_process.h"
 #include "platform/process_image.h"
 
-// Null unless the application links libgfortran.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-*,readability-*)
-extern "C" [[gnu::weak]] void _gfortran_flush_i4(const int* unit);
-
 namespace nudge {
 namespace {
 
@@ -75,10 +71,7 @@ void print_last_node_output(const std::filesystem::path& node_directory, const s
 
 void flush_application_output() {
   try {
-    call_with_timeout("the flush of the application's output", kOutputFlushTimeout, [] {
-      std::fflush(nullptr);
-      if (_gfortran_flush_i4 != nullptr) _gfortran_flush_i4(nullptr);
-    });
+    call_with_timeout("the flush of the application's output", kOutputFlushTimeout, flush_stream_buffers);
   } catch (const std::exception& error) {
     print_to_stderr("{}\n", error.what());
   }
