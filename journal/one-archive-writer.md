@@ -61,7 +61,7 @@ That alone does not help a node that joins late: with `--keep-last 1` the step i
 never return. So a resume also keeps its own first step whenever the former invocation logged no end and some of its nodes are absent. The earlier
 objection, that each crash would add a step to the archive, now applies only to crashes that lose nodes.
 
-**Left.** If all marked nodes join late, the archive gets the step of the resume. An acknowledged step a few commits before it is dropped by then.
+That still lost an acknowledged step a few commits earlier, if all marked nodes joined late: see [kept steps](kept-steps.md).
 
 ### The step that `stop` names
 

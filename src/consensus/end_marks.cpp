@@ -1,5 +1,7 @@
 #include "consensus/end_marks.h"
 
+#include "base/compute_window.h"
+
 namespace nudge {
 namespace {
 
@@ -7,6 +9,17 @@ namespace {
 constexpr std::size_t kMaxEndMarkCount = 64;
 
 }  // namespace
+
+EndMarks list_possible_end_marks(Step logged_step, std::uint64_t commit_interval) {
+  // The node has computed its part of `logged_step`, which was thus in the window after the last commit that it knew.
+  const std::uint64_t window_steps = 2 * commit_interval + kExtraWindowSteps;
+  EndMarks marks{logged_step};
+  for (Step step{logged_step.value - logged_step.value % commit_interval};
+       step != Step{} && step + window_steps >= logged_step; step = step - commit_interval) {
+    marks.insert(step);
+  }
+  return marks;
+}
 
 EndMarks read_end_marks(Disk& disk) {
   const Buffer file = disk.read_if_present(kEndMarksFileName, 0, kMaxEndMarkCount * sizeof(Step)).value_or(Buffer{});

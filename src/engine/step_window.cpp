@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
+#include "base/compute_window.h"
+
 namespace nudge {
-namespace {
-
-/// How far computation may run beyond the next two commits. It hides the commit latency of short steps, and bounds the
-/// retained messages and the work that a failure can cost.
-constexpr std::uint64_t kExtraWindowSteps = 6;
-
-}  // namespace
 
 void StepWindow::on_view() {
   settings_ = context_.control.get_settings();

@@ -76,15 +76,17 @@ bool has_unmoved_voter(const Configuration& voters, Joiners joiners) {
   });
 }
 
-/// True if the invocation of `state` has ended without a log, or if only absent nodes can tell.
-bool may_have_end_marks(const ReplicatedState& state, Joiners joiners) {
+/// The steps to keep if the invocation of `state` has ended without a log, or if only absent nodes can tell.
+EndMarks list_possible_end_steps(const ReplicatedState& state, Joiners joiners) {
   const Step start_step = find_resume_point(state.variables).value_or(ResumePoint{}).committed_step;
   std::size_t log_count = 0;
+  EndMarks steps;
   for (const JoinRequest* joiner : joiners) {
-    if (!joiner->end_marks.empty() && *joiner->end_marks.rbegin() > start_step) return true;
+    if (!joiner->end_marks.empty() && *joiner->end_marks.rbegin() > start_step) steps = {state.committed_step};
     log_count += joiner->run_id == RunId{} ? 0 : 1;
   }
-  return state.outcome == Outcome::kNone && log_count < state.member_count;
+  if (state.outcome != Outcome::kNone || log_count >= state.member_count) return steps;
+  return list_possible_end_marks(state.committed_step, state.settings.commit_interval);
 }
 
 Configuration choose_new_voters(Joiners joiners) { return choose_initial_voters(View({}, {}, list_members(joiners))); }
@@ -437,7 +439,8 @@ void Bootstrapper::finish_round(const Round& round) {
                             limit_final_step(options_.settings.final_step, state.variables) > state.settings.final_step;
   const Epoch member_epoch = is_extension ? Epoch{} : round.member_epoch;
   if (member_epoch == Epoch{}) {
-    const bool keeps_step = previous && may_have_end_marks(state, select_main_run(joiners_.get_joiners()));
+    const EndMarks end_steps =
+        previous ? list_possible_end_steps(state, select_main_run(joiners_.get_joiners())) : EndMarks{};
     const RunSettings former_settings = std::exchange(state.settings, options_.settings);
     state.outcome = Outcome::kNone;
     state.outcome_reason.clear();
@@ -446,8 +449,7 @@ void Bootstrapper::finish_round(const Round& round) {
     if (previous) apply_prune_marks(joiners_.list_prune_marks(), state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
     // The marks themselves follow with the admissions, for which retention might not wait.
-    if (keeps_step && options_.keep_end_steps)
-      options_.keep_end_steps({state.committed_step}, state.committed_step, state.variables);
+    if (options_.keep_end_steps) options_.keep_end_steps(end_steps, state.committed_step, state.variables);
     check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));
     archive_.import_history();
   } else {

@@ -299,9 +299,7 @@ class PausedStop {
     const Step resume_step = cluster_.get_newest_view()->get_base_step();
     wait_until([&] { return cluster_.get_newest_view()->get_size() == machines_.size(); }, "a node does not join");
     if (!was_stopped) return {};
-    const RunSettings& settings = cluster_.get_options().node.control.settings;
-    const bool may_be_dropped = has_late_nodes && (settings.keep_last != 0 || settings.keep_every != 0);
-    std::vector steps{resume_step, may_be_dropped ? Step{} : acknowledged_step};
+    std::vector steps{resume_step, acknowledged_step};
     std::erase(steps, Step{});
     return steps;
   }
