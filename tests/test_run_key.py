@@ -228,6 +228,25 @@ def test_consumer_ignores_independent_run_of_the_same_input(launcher, tmp_path, 
     assert "belongs to another run" in watch.read_stderr()
 
 
+@pytest.mark.parametrize("has_log", [False, True])
+def test_watch_ignores_starting_node_of_independent_run(launcher, tmp_path, has_log):
+    launcher.run_nodes("other", "--steps", 300, "--cost-scale", 0)
+    if not has_log:
+        (tmp_path / "other/n00/control.log").unlink()
+    nodes = launcher.start_nodes("own", "--steps", ENDLESS_STEP_COUNT, "--cost-scale", 30)
+    watch = launcher.start_watch("--timeout", 5)
+    watch.process.send_signal(signal.SIGSTOP)
+    kill_nodes(nodes)
+    committed_step = get_status("--data-dir", tmp_path / "own")["committed_step"]
+    launcher.start_node(tmp_path / "other/n00", launcher.addresses[0], "--steps", 400)
+    argv = [NUDGE, "status", *launcher.connect_arguments]
+    wait_until(lambda: subprocess.run(argv, capture_output=True).returncode == 0, "the other node answers")
+    watch.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: watch.process.poll() is not None or "paused at step 300" in watch.read_stderr(),
+               "the watch has ended or follows the other node")
+    assert len(watch.read_lines()) <= committed_step
+
+
 def test_consumer_follows_campaign_without_archived_step(launcher, tmp_path):
     options = ("--scale", 3, "--steps", ENDLESS_STEP_COUNT, "--archive", tmp_path / "archive")
     nodes = launcher.start_nodes("job1", *options)

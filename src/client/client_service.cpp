@@ -53,6 +53,12 @@ void subscribe_request(Node& node, Handler handle_request) {
   });
 }
 
+/// The commits on a disk that has lost its log may be of another campaign than that of `request`.
+bool has_requested_commits(const ControlPlane& control, const CommitsRequest& request) {
+  return request.first_step <= control.get_status().committed_step &&
+         (request.run.campaign_id == CampaignId{} || control.get_run_tag().campaign_id != CampaignId{});
+}
+
 }  // namespace
 
 ClientService::ClientService(const Platform& platform, Node& node, Telemetry& telemetry, RunIdentity identity,
@@ -287,7 +293,7 @@ void ClientService::expire_sessions() {
 void ClientService::receive_commits_request(NodeId client, const CommitsRequest& request) {
   Session& session = renew_session(client);
   session.held_request.reset();
-  if (request.first_step <= node_.get_control().get_status().committed_step || telemetry_.is_final()) {
+  if (has_requested_commits(node_.get_control(), request) || telemetry_.is_final()) {
     return answer_commits_request(client, request);
   }
   session.held_request = request;
@@ -307,7 +313,7 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
       reply.lost_range = find_lost_commits(node_.get_control().get_variables(), reply.epoch, request.first_step);
     send_tagged_reply(node_, client, std::move(reply));
   };
-  if (request.first_step > node_.get_control().get_status().committed_step) return send_reply({});
+  if (!has_requested_commits(node_.get_control(), request)) return send_reply({});
   node_.get_control().read_commits(request.first_step, std::min(request.max_count, kMaxCommitsPerReply), send_reply);
 }
 

@@ -72,8 +72,12 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] DiskId get_disk_id() const override { return join_client_.get_disk_id(); }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return options_.run_identity; }
   [[nodiscard]] RunTag get_run_tag() const override {
-    if (!state_ || state_->epoch == Epoch{}) return {directory_guard_.get_key_hash()};
-    return {directory_guard_.get_key_hash(), state_->run_id, find_campaign_id(state_->variables)};
+    const RunKeyHash key_hash = directory_guard_.get_key_hash();
+    if (state_ && state_->epoch != Epoch{}) return {key_hash, state_->run_id, find_campaign_id(state_->variables)};
+    // A starting node serves the commits of its disk, which may be from an earlier job of the campaign.
+    if (stored_.state && stored_.state->epoch != Epoch{})
+      return {key_hash, {}, find_campaign_id(stored_.state->variables)};
+    return {key_hash};
   }
   [[nodiscard]] std::optional<LogHead> build_log_head() const override {
     const std::optional<ReplicatedState> head = replica_.build_latest_state(state_);
