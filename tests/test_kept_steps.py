@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from cluster_harness import (BINARY_DIRECTORY, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, export_reference, export_step,
-                             run_nudge, run_program)
+                             run_nudge, run_program, wait_until)
 from test_prune_safety import run_batch_job
 from test_settings import list_verified_steps, run_to_step
 
@@ -124,3 +124,19 @@ def test_unreadable_manifest_blocks_only_the_steps_that_it_may_hold(tmp_path, st
         assert (tmp_path / "step").read_bytes() == export_reference(SMALL_WORKLOAD, 3, step, tmp_path / "reference")
     else:
         assert result.returncode == 1 and "Input/output error" in result.stderr
+
+
+@pytest.mark.parametrize("has_source", [False, True])
+def test_next_job_repeats_the_start_of_one_without_an_archived_step(start_cluster, tmp_path, has_source):
+    archive, source = tmp_path / "archive", tmp_path / "source"
+    run_batch_job(source, 5)
+    options = ["--archive", archive, "--keep-last", 1, *(["--from", source] * has_source)]
+    cluster = start_cluster(3, *options)
+    wait_until((archive / "run.identity").exists, "the archive is claimed")
+    assert "has no step yet" in run_nudge("status", "--archive", archive, expected_code=1).stderr
+    cluster.run.process.kill()
+    cluster.kill_nodes(0, 1, 2)
+    run_batch_job(source, 10)
+    run_nudge("run", SMALL_WORKLOAD, "--nodes", 4, "--steps", 8, "--data-dir", tmp_path / "next", *options)
+    assert (export_step(8, tmp_path / "step", "--archive", archive)
+            == export_reference(SMALL_WORKLOAD, 3, 8, tmp_path / "reference"))

@@ -3,9 +3,11 @@
 #include <sstream>
 #include <thread>
 
+#include "archive/archive_owner.h"
 #include "client/cluster.h"
 #include "invocation/output.h"
 #include "platform/directory.h"
+#include "platform/linux_disk.h"
 
 namespace nudge {
 namespace {
@@ -43,6 +45,14 @@ bool may_name_origin(const SourceOptions& options, const RunOrigin& origin) {
   // The directory of one node may lack the last commits.
   if (source.get_run().committed_step < origin.step) return source.is_one_node();
   return format_hex(source.read_commit(origin.step).digest) == origin.digest;
+}
+
+/// A job that has ended before its first archived step has recorded its origin, and the source may have advanced since.
+void adopt_claimed_origin(const std::filesystem::path& archive_directory, SourceOptions& options) {
+  if (options.step || options.directories.empty() || !std::filesystem::is_directory(archive_directory)) return;
+  const std::optional<ArchiveManifest> owner = find_owner_manifest(*open_directory_read_only(archive_directory));
+  const std::optional<RunOrigin> origin = owner ? find_run_origin(owner->variables) : std::nullopt;
+  if (origin && may_name_origin(options, *origin)) options.step = origin->step.value;
 }
 
 /// True if --from starts a new run.
@@ -129,6 +139,7 @@ std::unique_ptr<SourceRun> open_source_run(const SourceOptions& options, Workloa
 void prepare_run_source(const std::filesystem::path& data_directory, RunOptions& options,
                         const ApplicationFactory& create_application) {
   if (!check_stored_origin(data_directory, options.archive_directory, options)) return;
+  adopt_claimed_origin(options.archive_directory, options.source);
   const std::unique_ptr<SourceRun> source = open_source_run(options.source, options.workload, create_application);
   const std::vector<RecordSummary> records = source->list_all_records();
   // Some refusals need a patch.
@@ -150,6 +161,7 @@ std::optional<RunOrigin> prepare_node_source(NodeConfig& config, const std::file
   }
   RunOrigin origin;
   try {
+    adopt_claimed_origin(archive_directory, options);
     SourceRun source(options);
     attach_new_workload(source, config.run.workload, create_application);
     origin = source.get_origin();

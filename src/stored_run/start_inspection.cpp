@@ -20,6 +20,7 @@ void read_archived_run(const std::filesystem::path& directory, StartInspection& 
   const std::vector<Step> steps = list_archived_steps(*archive);
   const std::optional<RunKey> key = find_archive_key(*archive);
   if (!key) return;
+  survey.stored_scale = find_scale(key->identity);
   if (steps.empty()) {
     survey.sources.rank.mount_rank = 1;
     return;

@@ -1,8 +1,10 @@
 #include "supervisor/resume.h"
 
+#include "archive/archive_owner.h"
 #include "client/operations.h"
 #include "consensus/run_origin.h"
 #include "invocation/run_identity.h"
+#include "platform/linux_disk.h"
 #include "storage/segment_format.h"
 #include "supervisor/local_cluster.h"
 
@@ -38,6 +40,13 @@ void check_archive_is_not_newer(const std::filesystem::path& directory,
               directory.string(), node_step, archived_step);
 }
 
+/// An archive names its run before it has a step.
+std::optional<RunIdentity> find_claimed_identity(const std::filesystem::path& archive_directory) {
+  if (!std::filesystem::is_directory(archive_directory)) return std::nullopt;
+  const std::optional<RunKey> key = find_archive_key(*open_directory_read_only(archive_directory));
+  return key ? std::optional(key->identity) : std::nullopt;
+}
+
 }  // namespace
 
 Workload load_or_resume_workload(const std::filesystem::path& directory, RunOptions& run,
@@ -45,7 +54,8 @@ Workload load_or_resume_workload(const std::filesystem::path& directory, RunOpti
   if (run.node_count == 0) run.node_count = static_cast<std::uint32_t>(list_node_directories(directory).size());
   if (run.node_count == 0) throw_error("--nodes is required, as {} holds no run", directory.string());
   const std::optional<RunIdentity> stored = find_stored_identity({directory, run.archive_directory});
-  const std::uint64_t default_scale = stored ? find_scale(*stored).value_or(run.node_count) : run.node_count;
+  const std::optional<RunIdentity> claimed = stored ? stored : find_claimed_identity(run.archive_directory);
+  const std::uint64_t default_scale = claimed ? find_scale(*claimed).value_or(run.node_count) : run.node_count;
   Workload workload = load_workload(run.workload, default_scale, create_application);
   print_application_warnings(workload);
   run.workload.scale = workload.scale;
