@@ -36,6 +36,7 @@ nudge_add_test(superseded_audit_round fault_campaign ARGUMENTS --archive --first
 nudge_add_test(disk_fault_campaign fault_campaign ARGUMENTS --disk-faults --seeds 100 --timeout 600)
 nudge_add_test(turnover_campaign fault_campaign ARGUMENTS --turnover --seeds 60 --timeout 600)
 nudge_add_test(lost_records_campaign fault_campaign ARGUMENTS --lost-records --seeds 100 --timeout 600)
+nudge_add_test(kept_steps_campaign fault_campaign ARGUMENTS --kept-steps --seeds 60 --timeout 600)
 nudge_add_test(unattended_campaign fault_campaign ARGUMENTS --unattended --seeds 60 --timeout 600)
 nudge_add_test(rack_campaign fault_campaign ARGUMENTS --nodes-per-rack 2 --first-seed 1000 --seeds 100 --timeout 600)
 nudge_add_test(marked_steps_campaign fault_campaign ARGUMENTS --marked-steps --seeds 150 --timeout 600)
