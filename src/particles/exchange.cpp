@@ -40,7 +40,7 @@ class LaterExchange final : public ExchangeOperation {
     return outputs_.moves_particles || !outputs_.deposits.empty();
   }
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
-    add_first_round(builder).reads(outputs_.transit_block);
+    add_first_round(builder).writes(outputs_.transit_block);
     for (std::size_t slot = 0; slot < outputs_.species.size() && searches_species(); ++slot)
       builder.reads(outputs_.species[slot]->block).reads(outputs_.path_blocks[slot]);
     declare_exchange(stage, builder);
@@ -65,12 +65,13 @@ class LaterExchange final : public ExchangeOperation {
   }
 
   /// In a subcycle, a patch's block may hold particles outside of it.
-  [[nodiscard]] bool searches_species() const {
+  [[nodiscard]] bool searches_species() const override {
     return occasion_ != Occasion::kParticlesInTransit && outputs_.moves_particles;
   }
 
   void route_inputs(const PatchStage& /*stage*/, TaskContext& task, ParticleRouter& router) const override {
     router.route_parcel(task.read_block(outputs_.transit_block), outputs_.species);
+    task.resize_block(outputs_.transit_block, 0, Lifetime::kStep);
     for (std::size_t slot = 0; slot < outputs_.species.size() && searches_species(); ++slot) {
       const SpeciesData& species = *outputs_.species[slot];
       const ConstBytes particles = get_stored_particles(task.read_block(species.block));
@@ -99,12 +100,6 @@ class LaterExchange final : public ExchangeOperation {
       }
     }
     compact_particles(task, species.block, residents, std::move(arrivals), get_id_counter(bytes));
-  }
-
-  [[nodiscard]] std::vector<std::byte> copy_unused_paths(const PatchStage& /*stage*/, const TaskContext& task,
-                                                         std::size_t slot) const override {
-    const ConstBytes records = searches_species() ? ConstBytes() : task.read_block(outputs_.path_blocks[slot]);
-    return {records.begin(), records.end()};
   }
 
   const ParticleOutputs& outputs_;
@@ -278,11 +273,10 @@ void ExchangeOperation::collect_species(const PatchStage& stage, TaskContext& ta
                   [&](const TransitRecord& record) { arrivals.emplace_back(record.particle, species.size_bytes); });
   store_species(stage, task, species, std::move(arrivals));
   if (outputs.path_blocks.empty()) return;
-  const std::vector<std::byte> unused_records = copy_unused_paths(stage, task, slot);
-  const MutableBytes records =
-      task.resize_block(outputs.path_blocks[slot], unused_records.size() + waiting_records.size(), Lifetime::kStep);
-  std::copy_n(waiting_records.data(), waiting_records.size(),
-              std::copy_n(unused_records.data(), unused_records.size(), records.data()));
+  const BlockId block = outputs.path_blocks[slot];
+  const std::size_t kept_bytes = searches_species() ? 0 : task.read_block(block).size();
+  const MutableBytes records = task.resize_block(block, kept_bytes + waiting_records.size(), Lifetime::kStep);
+  std::copy_n(waiting_records.data(), waiting_records.size(), records.subspan(kept_bytes).data());
 }
 
 void ExchangeOperation::plan_further_stage(PatchStage& stage, const StageOutcome& outcome) const {

@@ -60,9 +60,8 @@ class ExchangeOperation : public Operation {
   /// Stores the particles that have stayed in the patch, and `arrivals`.
   virtual void store_species(const PatchStage& stage, TaskContext& task, const SpeciesData& species,
                              std::vector<ConstBytes> arrivals) const = 0;
-  /// The records of the path block for species number `slot` that this stage has not routed.
-  [[nodiscard]] virtual std::vector<std::byte> copy_unused_paths(const PatchStage& stage, const TaskContext& task,
-                                                                 std::size_t slot) const = 0;
+  /// True if route_inputs routes all paths of the path_blocks. Otherwise it removes those that it routes.
+  [[nodiscard]] virtual bool searches_species() const { return false; }
 
   [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, const ExchangePlan& plan, int round) const;
   /// Of the message that has what has arrived in `round`, unless that is the last.

@@ -202,7 +202,7 @@ void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builde
     declare_kernel_task(stage, builder, task_index);
     if (task_index >= batch_size) builder.reads(program_.ordering_block);
   }
-  add_first_round(builder);
+  add_first_round(builder).sends(stage.id, get_task_tag(stage, 0, kResults));
   if (task_count > batch_size) builder.reads(totals_block_);
   declare_batch_values(stage, builder, task_count);
   for (int task_index = 0; task_index < task_count; ++task_index)
@@ -210,7 +210,7 @@ void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builde
   declare_contributions(stage, builder);
   if (scope.is_in_subcycle) {
     builder.reads(outputs_.transit_block);
-    for (const BlockId block : outputs_.path_blocks) builder.reads(block);
+    for (const BlockId block : outputs_.path_blocks) builder.writes(block);
     for (const DepositTarget& target : outputs_.deposits) {
       if (estimates_deposits(stage, target)) builder.writes(target.estimate_block.value());
     }
@@ -319,8 +319,21 @@ void ParticleKernel::defer_deposits(const PatchStage& stage, TaskContext& task, 
   }
 }
 
+void ParticleKernel::send_results(const PatchStage& stage, TaskContext& task) const {
+  thread_local Parcel results;
+  results.clear();
+  for (int task_index = 0; task_index < count_tasks(stage); ++task_index) {
+    const ConstBytes parcel = task.receive(stage.id, get_task_tag(stage, task_index, kParcel));
+    results.append_section(parcel, kSummarySection);
+    for (const SpeciesData* species : outputs_.species)
+      results.append_section(parcel, get_particle_section(*species, Delivery::kArrived));
+  }
+  results.send_to(task, stage.id, get_task_tag(stage, 0, kResults));
+}
+
 void ParticleKernel::route_inputs(const PatchStage& stage, TaskContext& task, ParticleRouter& router) const {
   const int task_count = count_tasks(stage);
+  send_results(stage, task);
   thread_local std::vector<double> totals;
   totals.resize(count_summed_values(stage));
   if (find_batch_start(stage, task_count) > 0)
@@ -339,32 +352,27 @@ void ParticleKernel::route_inputs(const PatchStage& stage, TaskContext& task, Pa
     return;
   }
   defer_deposits(stage, task, values, router.get_own_parcel());
-  for (std::size_t slot = 0; slot < outputs_.species.size(); ++slot) {
-    const WaitingPaths paths(*outputs_.species[slot], task.read_block(outputs_.path_blocks[slot]));
-    for_each_emigrant(stage, task, *outputs_.species[slot], [&](const TransitRecord& record) {
-      paths.route_particle(router, record.path.origin, record.particle);
-    });
-  }
+  for (std::size_t slot = 0; slot < outputs_.species.size(); ++slot) route_emigrants(stage, task, slot, router);
 }
 
-void ParticleKernel::for_each_emigrant(const PatchStage& stage, const TaskContext& task, const SpeciesData& species,
-                                       const std::function<void(const TransitRecord&)>& function) const {
+void ParticleKernel::route_emigrants(const PatchStage& stage, TaskContext& task, std::size_t slot,
+                                     ParticleRouter& router) const {
+  const SpeciesData& species = *outputs_.species[slot];
+  WaitingPaths paths(species, task.read_block(outputs_.path_blocks[slot]));
+  const auto route_record = [&](const TransitRecord& record) {
+    paths.route_particle(router, record.path.origin, record.particle);
+    paths.remove_path(record.particle);
+  };
   const std::size_t section = get_particle_section(species, Delivery::kInTransit);
   for (int task_index = 0; task_index < count_tasks(stage); ++task_index)
-    for_each_record(species, receive_section(stage, task, task_index, section), function);
-}
-
-std::vector<std::byte> ParticleKernel::copy_unused_paths(const PatchStage& stage, const TaskContext& task,
-                                                         std::size_t slot) const {
-  WaitingPaths paths(*outputs_.species[slot], task.read_block(outputs_.path_blocks[slot]));
-  for_each_emigrant(stage, task, *outputs_.species[slot],
-                    [&](const TransitRecord& record) { paths.remove_path(record.particle); });
-  return paths.copy_records();
+    for_each_record(species, receive_section(stage, task, task_index, section), route_record);
+  const std::vector<std::byte> records = paths.copy_records();
+  std::copy_n(records.data(), records.size(),
+              task.resize_block(outputs_.path_blocks[slot], records.size(), Lifetime::kStep).data());
 }
 
 void ParticleKernel::declare_collection(const PatchStage& stage, StageBuilder& builder) const {
-  for (int task_index = 0; task_index < count_tasks(stage); ++task_index)
-    builder.receives(stage.id, get_task_tag(stage, task_index, kParcel));
+  builder.receives(stage.id, get_task_tag(stage, 0, kResults));
   for (std::size_t slot = 0; slot < declared_species_.size(); ++slot) {
     const auto& [species, access, output_block] = declared_species_[slot];
     if (access == ParticleAccess::kRead) continue;
@@ -381,16 +389,15 @@ void ParticleKernel::store_species(const PatchStage& stage, TaskContext& task, c
       std::ranges::find(declared_species_, &species, &DeclaredSpecies::species) - declared_species_.begin();
   std::uint64_t id_counter = get_id_counter(task.read_block(species.block, get_id_counter_range(stage, slot)));
   std::vector<ByteRange> residents;
-  std::vector<ConstBytes> additions;
+  const ConstBytes results = task.receive(stage.id, get_task_tag(stage, 0, kResults));
+  const auto summaries = view_as<SpeciesSummary>(read_section(results, kSummarySection));
   for (int task_index = 0; task_index < count_tasks(stage); ++task_index) {
-    const SpeciesSummary& summary =
-        view_as<SpeciesSummary>(receive_section(stage, task, task_index, kSummarySection))[slot];
+    const SpeciesSummary& summary = summaries[task_index * declared_species_.size() + slot];
     id_counter = std::max(id_counter, summary.id_counter);
     residents.push_back({get_share_range(stage, slot, task_index).offset, summary.resident_bytes});
-    additions.push_back(receive_section(stage, task, task_index, get_particle_section(species, Delivery::kArrived)));
   }
-  additions.insert(additions.end(), arrivals.begin(), arrivals.end());
-  compact_particles(task, declared_species_[slot].output_block, residents, std::move(additions), id_counter);
+  arrivals.insert(arrivals.begin(), read_section(results, get_particle_section(species, Delivery::kArrived)));
+  compact_particles(task, declared_species_[slot].output_block, residents, std::move(arrivals), id_counter);
 }
 
 int ParticleKernel::finish_stage(PatchStage& stage, StageOutcome& outcome) const {

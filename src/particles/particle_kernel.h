@@ -38,8 +38,9 @@ class ParticleKernel final : public ExchangeOperation, public ParticleOperation 
     ParticleAccess access;
     BlockId output_block = 0;  ///< Replaces the species' block at the end of the stage, unless that is only read.
   };
-  /// The values are the contributions, and then the amounts of each deposit.
-  enum TaskMessage : std::uint8_t { kParcel, kValues, kTaskMessageCount };
+  /// The values are the contributions, and then the amounts of each deposit. The first round joins the summaries and
+  /// the new particles of all parcels in kResults, so that the parcels are released early.
+  enum TaskMessage : std::uint8_t { kParcel, kValues, kResults, kTaskMessageCount };
   /// The kSummarySection of a task's parcel has one for each declared species.
   struct SpeciesSummary {
     std::uint64_t resident_bytes;
@@ -70,16 +71,15 @@ class ParticleKernel final : public ExchangeOperation, public ParticleOperation 
                                            std::size_t section) const {
     return read_section(task.receive(stage.id, get_task_tag(stage, task_index, kParcel)), section);
   }
-  void for_each_emigrant(const PatchStage& stage, const TaskContext& task, const SpeciesData& species,
-                         const std::function<void(const TransitRecord&)>& function) const;
+  void send_results(const PatchStage& stage, TaskContext& task) const;
+  /// In a subcycle, routes the particles of outputs_.species[slot] that lie outside the patch.
+  void route_emigrants(const PatchStage& stage, TaskContext& task, std::size_t slot, ParticleRouter& router) const;
 
   [[nodiscard]] ExchangePlan get_plan(const PatchStage& stage) const override;
   void route_inputs(const PatchStage& stage, TaskContext& task, ParticleRouter& router) const override;
   void declare_collection(const PatchStage& stage, StageBuilder& builder) const override;
   void store_species(const PatchStage& stage, TaskContext& task, const SpeciesData& species,
                      std::vector<ConstBytes> arrivals) const override;
-  [[nodiscard]] std::vector<std::byte> copy_unused_paths(const PatchStage& stage, const TaskContext& task,
-                                                         std::size_t slot) const override;
 
   const Program& program_;
   ParticleFunction function_;
