@@ -114,3 +114,6 @@ add_executable(round_trip_application tests/round_trip_application.cpp)
 target_link_libraries(round_trip_application PRIVATE nudge)
 add_executable(results_application tests/results_application.cpp)
 target_link_libraries(results_application PRIVATE nudge)
+
+add_executable(resizing_application tests/resizing_application.cpp)
+target_link_libraries(resizing_application PRIVATE nudge)

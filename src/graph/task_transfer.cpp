@@ -1,6 +1,7 @@
 #include "graph/task_transfer.h"
 
 #include <algorithm>
+#include <atomic>
 #include <bitset>
 #include <cstring>
 
@@ -136,6 +137,41 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
   }
   prepare_writes();
   return encoded;
+}
+
+BufferChain PatchExecution::encode_task_snapshot(TaskIndex task) const {
+  PatchExecution copy(PatchState(state_.get_id(), state_.get_token()));
+  copy.state_.set_descriptor(state_.get_descriptor());
+  copy.step_ = step_;
+  copy.stage_index_ = stage_index_;
+  copy.has_stage_ = true;
+  copy.is_task_done_.assign(graph_.get_tasks().size(), 1);
+  copy.is_task_done_[task] = 0;
+  const auto copy_inputs = [](const auto& inputs, IndexRange range, auto& copies) {
+    copies.resize(inputs.size());
+    std::copy(inputs.begin() + range.begin, inputs.begin() + range.end, copies.begin() + range.begin);
+  };
+  copy_inputs(messages_, graph_.get_tasks()[task].receives, copy.messages_);
+  copy_inputs(reductions_, graph_.get_tasks()[task].awaits, copy.reductions_);
+
+  // Another task may resize any block of which this one accesses no byte.
+  std::bitset<kMaxBlockCount> is_copied;
+  for (const StageGraph::Access& access : graph_.get_accesses(task))
+    is_copied[access.block] = is_copied[access.block] || access.range.size > 0;
+  is_copied &= ~find_omitted_blocks(*this, {&task, 1});
+  for (std::size_t index = 0; index < is_scratch_allocated_.size(); ++index) {
+    const BlockId block = graph_.get_scratch_blocks()[index].block;
+    const std::atomic_ref is_allocated(const_cast<std::uint8_t&>(is_scratch_allocated_[index]));
+    is_copied[block] = is_copied[block] && is_allocated.load(std::memory_order_acquire) != 0;
+    copy.is_scratch_allocated_.push_back(is_copied[block] ? 1 : 0);
+  }
+  for (BlockId block = 0; block < state_.get_block_count(); ++block) {
+    if (!is_copied[block]) continue;
+    const ConstBytes bytes = state_.get_block_bytes(block);
+    std::copy_n(bytes.data(), bytes.size(),
+                copy.state_.resize_block(block, bytes.size(), state_.get_lifetime(block)).data());
+  }
+  return encode(copy);
 }
 
 void PatchExecution::unpack_block_pieces() {

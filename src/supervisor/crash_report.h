@@ -23,7 +23,7 @@ class CrashReport {
   [[nodiscard]] std::string format_summary() const;
   /// Writes the summary and the backtrace to stderr, and to the crash report file in `directory` unless that is empty.
   void publish_backtrace(const std::filesystem::path& directory);
-  /// Does nothing unless the call is a task. On a node it needs the node lock.
+  /// Does nothing unless the call is a task. Other tasks of its patch may be running.
   void copy_task_inputs(const WorkloadOptions& options);
   /// Saves the copied inputs in `directory`, or in a temporary one if that is empty, and adds the debugger command.
   void publish_saved_task(const std::filesystem::path& directory);

@@ -9,8 +9,6 @@ namespace {
 
 /// A task is overdue after this fraction of its timeout, so that all nodes know of each other's before any acts.
 constexpr int kOverdueTimeDivisor = 3;
-constexpr Duration kLockAttemptInterval = std::chrono::milliseconds(1);
-constexpr int kMaxLockAttemptCount = 700;
 /// The time of the longest overdue task that has finished.
 constexpr Variable<Duration> kLongestTaskVariable{"tasks/longest_ns"};
 
@@ -80,15 +78,7 @@ void FaultMonitor::handle_fault(const CallFault& fault) {
   CrashReport report(fault, workload_);
   if (fault.is_fatal()) handle_crash(fault, report.get_call_description());
   report.publish_backtrace(config_.data_directory);
-  if (fault.call == nullptr || fault.call->backup == nullptr) return;
-  {
-    // A deadlocked holder of the lock changes nothing any more, so the copy does not wait for it.
-    std::unique_lock guard(host_.get_event_loop().get_lock(), std::defer_lock);
-    for (int attempt = 0; !guard.try_lock() && (!fault.is_fatal() || attempt < kMaxLockAttemptCount); ++attempt) {
-      std::this_thread::sleep_for(kLockAttemptInterval);
-    }
-    report.copy_task_inputs(config_.run.workload);
-  }
+  report.copy_task_inputs(config_.run.workload);
   report.publish_saved_task(config_.data_directory);
 }
 
