@@ -48,6 +48,7 @@ void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
   planner_.reset();
   measured_step_ = {};
   round_ = 0;
+  skipped_round_.reset();
   request_.reset();
   layouts_.reset();
   surveys_.on_view();
@@ -188,7 +189,11 @@ void Balancer::evaluate_survey() {
 }
 
 void Balancer::skip_survey() {
-  send_decision(planner_->create_first_plan(context_.table.get_last_map()), context_.table.last_step + 1);
+  // The DeadlockDetector takes every step for progress, so the steps must soon reach the end of the engine's window.
+  const Step last_step = context_.table.last_step;
+  const bool is_repeated = std::exchange(skipped_round_, round_ + 1) == round_;
+  send_decision(planner_->create_first_plan(context_.table.get_last_map()),
+                last_step + (is_repeated ? settings_.commit_interval : 1));
 }
 
 void Balancer::count_messages(std::size_t message_count) {

@@ -70,7 +70,8 @@ class Balancer {
   bool has_logged_memory_warning_ = false;
 
   std::uint64_t round_ = 0;
-  std::optional<SurveyRequest> request_;  ///< While the round is open.
+  std::optional<std::uint64_t> skipped_round_;  ///< The last one that has begun without the survey of its predecessor.
+  std::optional<SurveyRequest> request_;        ///< While the round is open.
   std::optional<Layouts> layouts_;
   std::optional<std::size_t> surveyed_sample_count_;  ///< Once this node has reported in this round.
   Survey survey_;                                     ///< Of this node.
