@@ -110,6 +110,7 @@ void Telemetry::advance_members() {
 }
 
 void Telemetry::on_view(const ViewPointer& view) {
+  has_ignored_view_ = has_run_ended_ && view_;
   if (has_run_ended_) return;
   const TimePoint now = sources_.platform.clock.get_time();
   advance_members();
@@ -253,6 +254,8 @@ void Telemetry::receive_epoch_usage(const EpochUsage& message) {
 }
 
 void Telemetry::receive_earlier_totals(NodeId source, EarlierTotals message) {
+  // The sender's totals include the epoch that is still the current one here.
+  if (has_ignored_view_) return;
   const bool has_totals = earlier_totals_.first_epoch != Epoch{};
   if (has_totals && earlier_totals_.first_epoch < message.totals.first_epoch) return;
   const bool is_replaceable = std::exchange(has_handed_over_totals_, false);

@@ -110,6 +110,7 @@ class Telemetry final : public NodeObserver {
   Step committed_step_;
 
   bool has_run_ended_ = false;
+  bool has_ignored_view_ = false;  ///< One that came after the end of the run, and after another.
   bool has_sent_last_usage_ = false;
   bool is_final_ = false;
   std::set<NodeId> unfinished_children_;

@@ -125,6 +125,21 @@ TEST_F(TelemetryTest, RestartedRootAndInnerNodeInheritTheTotals) {
   }
 }
 
+TEST_F(TelemetryTest, NodeThatSeesAnEpochBeforeTheEndDoublesNoTotals) {
+  commit_steps(2);
+  TelemetryNode* late_node = simulator_.get_machine(5).get_program<TelemetryNode>();
+  post_to_nodes([late_node](TelemetryNode& node) {
+    if (&node == late_node) return;
+    node.status.state = RunState::kFinished;
+    node.telemetry.on_status_change();
+  });
+  begin_epoch();
+  for (const Json& report : finish_run()) {
+    EXPECT_EQ(report["steps_committed"], 2);
+    EXPECT_EQ(report["tasks_applied"], 200);
+  }
+}
+
 TEST_F(TelemetryTest, DeathAtTheEndDoesNotBlockTheReport) {
   commit_steps(2);
   simulator_.get_machine(17).cut_power();
