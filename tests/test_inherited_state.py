@@ -92,3 +92,15 @@ def test_python_client_reports_a_killed_subcommand_although_sigchld_is_ignored(t
             list(nudge.Client(tmp_path, program=program).watch_steps())
     finally:
         signal.signal(signal.SIGCHLD, previous_handler)
+
+
+def test_run_continues_in_new_segments_at_the_file_size_limit(tmp_path):
+    workload = tmp_path / "workload.toml"
+    workload.write_text("mesh = {patches_per_node = 8, patch_cells = 64, fields = 2}\n")
+    arguments = [workload, "--scale", 3, "--steps", 24, "--cost-scale", 0]
+    # Python ignores the signal, which the program would inherit.
+    setup = "signal.signal(signal.SIGXFSZ, signal.SIG_DFL); resource.setrlimit(resource.RLIMIT_FSIZE, (4 << 20,) * 2)"
+    argv = build_argv(setup, "run", *arguments, "--nodes", 5, "--data-dir", tmp_path / "data")
+    result = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 0, result.stderr
+    assert result.stdout == run_nudge("reference", *arguments).stdout

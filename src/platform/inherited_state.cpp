@@ -23,6 +23,8 @@ void normalize_signals() {
   // If SIGCHLD is ignored, the kernel discards the exit status of children, and waitpid never returns them.
   struct sigaction action {};
   if (sigaction(SIGCHLD, nullptr, &action) == 0 && action.sa_handler == SIG_IGN) std::signal(SIGCHLD, SIG_DFL);
+  // A write beyond `ulimit -f` then fails with EFBIG. Unlike SIG_IGN, a handler is not inherited by other programs.
+  std::signal(SIGXFSZ, [](int) {});
   sigset_t no_signals;
   sigemptyset(&no_signals);
   pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
