@@ -303,9 +303,9 @@ Job* Dispatcher::assign_compute_tasks(Worker& worker, LockState lock_state) {
   double seconds = 0;
   for (const ReadyWork& work : worker.popped_work) {
     seconds += work.estimated_seconds;
-    std::function<void()> on_first_start;
-    if (shows_tasks) on_first_start = [&] { lender.on_task_start(*work.activation, work.task); };
-    core_.start_task(worker.state, work, on_first_start);
+    std::function<void()> on_start;
+    if (shows_tasks) on_start = [&] { lender.on_task_start(*work.activation, work.task); };
+    core_.start_task(worker.state, work, on_start);
   }
   worker.state.start_tasks(context_.platform.clock.get_time(), seconds);
   return &worker.batch;

@@ -113,8 +113,8 @@ class EngineCore {
   [[nodiscard]] bool has_task_before_visits(const WorkerState& worker) const;
   /// Appends the next tasks to the empty `batch`, unless the first exceeds `max_task_seconds`. start_task must follow.
   void pop_tasks(WorkerState& worker, float max_task_seconds, std::vector<ReadyWork>& batch);
-  /// `on_first_start` is called under the activation's lock if nothing else of it is running.
-  void start_task(WorkerState& worker, const ReadyWork& work, const std::function<void()>& on_first_start = {});
+  /// `on_start` is called under the activation's lock.
+  void start_task(WorkerState& worker, const ReadyWork& work, const std::function<void()>& on_start = {});
   /// Queues a started task again, which has not run.
   void cancel_task(WorkerState& worker, const ReadyWork& work);
   /// Empties `outputs`. end_bookkeeping must follow.

@@ -114,12 +114,12 @@ void EngineCore::pop_tasks(WorkerState& worker, float max_task_seconds, std::vec
   }
 }
 
-void EngineCore::start_task(WorkerState& worker, const ReadyWork& work, const std::function<void()>& on_first_start) {
+void EngineCore::start_task(WorkerState& worker, const ReadyWork& work, const std::function<void()>& on_start) {
   Activation& activation = *work.activation;
   const std::lock_guard guard(activation.lock);
   Activation::TaskState& state = activation.tasks[work.task];
   state.queue_entry = 0;
-  if (on_first_start && !activation.is_running()) on_first_start();
+  if (on_start) on_start();
   ++activation.running_task_count;
   if (state.unblocks_remote_send)
     worker.counters.halo_task_wait.add_sample(get_interior_time() - state.ready_interior_time);

@@ -122,8 +122,10 @@ void EngineCore::assign_visit(VisitBatch& batch, Activation& activation) {
 
 void EngineCore::finish_visits(WorkerState& worker, VisitBatch& batch) {
   VisitBatch::Results& results = batch.get_results();
-  for (const KernelTimes::Entry& entry : results.kernel_times.get_entries())
+  for (const KernelTimes::Entry& entry : results.kernel_times.get_entries()) {
     worker.counters.kernel_times.add_tasks(entry);
+    worker.ledger->queued_tasks.inline_cpu_time += entry.cpu_time;
+  }
   worker.counters.reexecuted_task_count += results.reexecuted_task_count;
   worker.ledger->add_step_work(results.step_work);
   const auto replayed_count = std::ranges::count_if(batch.get_visits(), [](const Visit& visit) {

@@ -24,7 +24,7 @@ class TaskLender {
   virtual void on_computed_step() = 0;
   /// For each ledger.
   virtual void on_tasks(const QueuedTaskTotals& totals) = 0;
-  /// With must_see_every_task, under the activation's lock: the task starts next, and nothing else of it is running.
+  /// With must_see_every_task, under the activation's lock: the task starts next. Others of it may be running.
   virtual void on_task_start(Activation& activation, TaskIndex task) = 0;
   /// A worker starts compute tasks, or has found no work.
   virtual void on_dispatch() = 0;

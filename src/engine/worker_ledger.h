@@ -23,6 +23,7 @@ struct QueuedTaskTotals {
   // Of the tasks that have run, borrowed ones included.
   Duration cpu_time{};
   Duration elapsed_time{};
+  Duration inline_cpu_time{};  ///< Of the tasks that have run in visits instead.
 };
 
 /// Ledgers are applied in any order, so what a patch has put into one may follow what it has since put into another.

@@ -69,6 +69,10 @@ InputGuard::InputGuard(bool is_exhaustive, std::uint64_t sample_seed)
   snapshot_.copies.clear();
 }
 
+InputGuard::~InputGuard() {
+  if (is_exhaustive_) snapshot_.copies = std::vector<std::byte>();
+}
+
 void InputGuard::add_input(InputName name, ConstBytes bytes) const {
   if (bytes.empty()) return;
   const bool is_message = name.kind == InputName::Kind::kMessage;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "nudge/core.h"
 
@@ -24,6 +25,12 @@ class InputGuard {
 
   /// `sample_seed` selects the slices.
   InputGuard(bool is_exhaustive, std::uint64_t sample_seed);
+  InputGuard(InputGuard&& other) noexcept
+      : snapshot_(other.snapshot_),
+        is_exhaustive_(std::exchange(other.is_exhaustive_, false)),
+        sample_seed_(other.sample_seed_) {}
+  /// Frees the copies of an exhaustive guard, which every worker would otherwise keep.
+  ~InputGuard();
 
   /// `bytes` stay valid until verify_inputs.
   void add_input(InputName name, ConstBytes bytes) const;

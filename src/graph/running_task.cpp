@@ -117,8 +117,10 @@ InputGuard RunningTask::guard_inputs() const {
   }
   for (const StageGraph::Access& access : accesses_) {
     // Except in a replay, other tasks may be writing the bytes outside the declared range.
-    if (is_exhaustive || access.mode == AccessMode::kRead) {
-      guard_unwritten_bytes(guard, access.block, is_exhaustive ? ByteRange{} : access.range, accesses_);
+    if (!is_exhaustive) {
+      if (access.mode == AccessMode::kRead) guard_unwritten_bytes(guard, access.block, access.range, accesses_);
+    } else if (&*std::ranges::find(accesses_, access.block, &StageGraph::Access::block) == &access) {
+      guard_unwritten_bytes(guard, access.block, {}, accesses_);
     }
   }
   return guard;

@@ -116,7 +116,7 @@ void LoanScheduler::on_computed_step() {
 
 void LoanScheduler::on_tasks(const QueuedTaskTotals& totals) {
   meter_.add_tasks(totals.cpu_time, totals.elapsed_time);
-  audits_.add_task_time(totals.cpu_time);
+  audits_.add_task_time(totals.cpu_time + totals.inline_cpu_time);
   if (totals.newest_ready_step == Step{}) return;
   begin_step(totals.newest_ready_step);
   blocked_stage_.reset();
