@@ -43,6 +43,9 @@ def test_large_steps_survive_a_kill_and_a_pause(advertised_host: str, processes:
                                     (nodes[3], [os.SCHED_OTHER] * 2)]:
         assert sorted(map(os.sched_getscheduler, list_link_thread_ids(node))) == expected_policies
 
+    # A link may stall on a loaded machine, but none may break without a fault.
+    assert [path for path in tmp_path.glob("n*/node.log") if "is broken: using the main link" in path.read_text()] == []
+
     nodes[1].process.kill()
     watch.wait_for_more_lines(4)
     nodes[2].process.send_signal(signal.SIGSTOP)

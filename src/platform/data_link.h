@@ -10,6 +10,7 @@
 namespace nudge {
 
 using MessageType = std::uint16_t;
+enum class Lane : std::uint8_t;
 
 /// The threads that move the bulk messages of a node with `worker_count` workers. With few workers the event loop
 /// keeps up, and a second connection would only compete with the halos.
@@ -29,8 +30,8 @@ class DataLink {
 
   /// Changes without notice, and only to a later value.
   [[nodiscard]] virtual State get_state() const = 0;
-  /// Once the link has opened. Only queues the message.
-  virtual void send_message(MessageType type, BufferChain payload) = 0;
+  /// Once the link has opened. Only queues the message, which overtakes those of less urgent lanes.
+  virtual void send_message(Lane lane, MessageType type, BufferChain payload) = 0;
 };
 
 }  // namespace nudge

@@ -20,9 +20,9 @@ class SimulatedNetwork::OutgoingDataLink final : public DataLink {
     return link->is_open ? State::kOpen : State::kOpening;
   }
 
-  void send_message(MessageType type, BufferChain payload) override {
+  void send_message(Lane lane, MessageType type, BufferChain payload) override {
     if (Link* link = network_.find_link(id_); link != nullptr && !link->drops_output)
-      network_.enqueue_message(*link, Lane::kBulk, type, std::move(payload));
+      network_.enqueue_message(*link, lane, type, std::move(payload));
   }
 
  private:

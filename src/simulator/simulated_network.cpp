@@ -283,8 +283,9 @@ void SimulatedNetwork::enqueue_message(Link& link, Lane lane, MessageType type, 
 
 void SimulatedNetwork::request_send(Link& link) {
   if (!link.is_open || link.queued_bytes == 0 || link.unacknowledged_bytes >= get_window_bytes(link)) return;
-  std::size_t lane = 0;
-  while (link.lanes[lane].empty()) ++lane;
+  // All data links wait in one list, under the bulk lane.
+  std::size_t lane = link.is_data_link ? static_cast<std::size_t>(Lane::kBulk) : 0;
+  while (!link.is_data_link && link.lanes[lane].empty()) ++lane;
   if (!std::exchange(link.is_waiting_to_send[lane], true))
     (link.is_data_link ? waiting_data_links_ : waiting_links_[lane]).push_back(link.id);
   if (link.is_data_link) return schedule_data_link_packet(egress_busy_until_);

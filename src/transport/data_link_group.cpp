@@ -29,20 +29,19 @@ DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, Lane lane, s
   return link.get_state() == DataLink::State::kOpen ? &link : nullptr;
 }
 
-bool DataLinkGroup::check_links(TimePoint oldest_send_time, TimePoint now) {
-  if (bulk_links_.empty() && urgent_links_.empty()) return true;
+DataLinkGroup::State DataLinkGroup::check_links(TimePoint oldest_send_time, TimePoint now) {
+  if (bulk_links_.empty() && urgent_links_.empty()) return State::kUsable;
   const auto has_failed = [](const auto& link) { return link->get_state() == DataLink::State::kFailed; };
-  if (now - oldest_send_time >= kDataLinkTimeout || std::ranges::any_of(bulk_links_, has_failed) ||
-      std::ranges::any_of(urgent_links_, has_failed)) {
-    // Failures that are far apart do not add up.
-    if (retry_time_ < now - kMaxDataLinkRetryDelay) retry_delay_ = {};
-    retry_delay_ = std::clamp(2 * retry_delay_, kMinDataLinkRetryDelay, kMaxDataLinkRetryDelay);
-    retry_time_ = now + retry_delay_;
-  } else if (now - use_time_ < LinkLimits{}.idle_timeout) {
-    return true;
-  }
+  const bool is_broken = std::ranges::any_of(bulk_links_, has_failed) || std::ranges::any_of(urgent_links_, has_failed);
+  const bool is_stalled = now - oldest_send_time >= kDataLinkTimeout;
+  if (!is_broken && !is_stalled && now - use_time_ < LinkLimits{}.idle_timeout) return State::kUsable;
   close_links();
-  return false;
+  if (!is_broken && !is_stalled) return State::kIdle;
+  // Failures that are far apart do not add up.
+  if (retry_time_ < now - kMaxDataLinkRetryDelay) retry_delay_ = {};
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinDataLinkRetryDelay, kMaxDataLinkRetryDelay);
+  retry_time_ = now + retry_delay_;
+  return is_broken ? State::kBroken : State::kStalled;
 }
 
 void DataLinkGroup::close_links() {

@@ -11,13 +11,15 @@ namespace nudge {
 /// The links are only an optimization: until they are open, and after any trouble, messages take the main link.
 class DataLinkGroup {
  public:
+  enum class State : std::uint8_t { kUsable, kIdle, kStalled, kBroken };
+
   /// Returns the link for a message of `lane`, or null for the main link. Starts to open the links if they would be
   /// used. `unacknowledged_bytes` are those of all messages to `peer`.
   [[nodiscard]] DataLink* select_link(Network& network, NodeId peer, Lane lane, std::size_t size_bytes,
                                       std::uint64_t unacknowledged_bytes, TimePoint now);
   /// Call periodically with the time at which the oldest unacknowledged message took one of the links, or with `now`.
-  /// Returns false if it has closed them, because they are idle, stalled or broken.
-  [[nodiscard]] bool check_links(TimePoint oldest_send_time, TimePoint now);
+  /// Closes them unless the result is kUsable.
+  [[nodiscard]] State check_links(TimePoint oldest_send_time, TimePoint now);
   void close_links();
 
  private:

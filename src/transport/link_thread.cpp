@@ -51,10 +51,10 @@ class LinkThread::OutgoingLink final : public DataLink {
   }
 
   [[nodiscard]] State get_state() const override { return connection_->get_link_state(); }
-  void send_message(MessageType type, BufferChain payload) override {
+  void send_message(Lane lane, MessageType type, BufferChain payload) override {
     const std::lock_guard guard(thread_.mutex_);
     if (thread_.queued_messages_.empty()) thread_.loop_.get_lock().wake_after_unlock(thread_);
-    thread_.queued_messages_.emplace_back(connection_, WireMessage{Lane::kBulk, type, std::move(payload)});
+    thread_.queued_messages_.emplace_back(connection_, WireMessage{lane, type, std::move(payload)});
   }
 
  private:
@@ -121,10 +121,8 @@ void LinkThread::send_queued_messages() {
   std::unique_lock guard(mutex_);
   auto messages = std::exchange(queued_messages_, {});
   guard.unlock();
-  for (auto& [connection, message] : messages) {
-    connection->enqueue_message(std::move(message));
-    connection->flush();
-  }
+  for (auto& [connection, message] : messages) connection->enqueue_message(std::move(message));
+  for (const auto& [connection, message] : messages) connection->flush();
 }
 
 void LinkThread::add_connection(const ConnectionPointer& connection) {
@@ -134,12 +132,8 @@ void LinkThread::add_connection(const ConnectionPointer& connection) {
 
 void LinkThread::check_connections() {
   const TimePoint now = std::chrono::steady_clock::now();
-  for (const ConnectionPointer& connection : connections_) {
-    connection->check_timeouts(now);
-    // A sender that is running closes an idle link in half of this time.
-    if (connection->is_open() && now - connection->get_activity_time() >= 2 * context_.limits.idle_timeout)
-      connection->close_link();
-  }
+  // Only the sender's DataLinkGroup closes idle links, since it takes any other end for a failure of all its links.
+  for (const ConnectionPointer& connection : connections_) connection->check_timeouts(now);
   std::erase_if(connections_,
                 [](const auto& connection) { return connection->get_link_state() == DataLink::State::kFailed; });
   if (connections_.empty()) return;

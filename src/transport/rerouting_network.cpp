@@ -46,6 +46,12 @@ constexpr unsigned kMaxLinkProbeBackoffCount = 4;
 /// For the stream of a node that is no longer a member, or not yet.
 constexpr Duration kStreamLifetime = 60s;
 
+/// A relay would drop the message without notice, so it waits here until the earlier ones are acknowledged. Control
+/// messages do not, since a dropped one is no later than one that waits.
+bool fits_relay_queue(const PeerStream::RetainedMessage& retained, std::uint64_t preceding_bytes) {
+  return retained.lane == Lane::kControl || preceding_bytes < kMaxRelayQueueBytes;
+}
+
 /// Leaves the rest in `payload`. Throws Error.
 StreamHeader take_stream_header(BufferChain& payload) {
   StreamHeader header;
@@ -77,7 +83,9 @@ void ReroutingNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
   ++sent_message_count_;
   PeerStream::RetainedMessage& retained = peer.stream.add_message(lane, {type, std::move(payload)});
   if (!peer.is_relayed(lane)) return send_directly(destination, peer, retained);
-  if (peer.relay_state->has_path) relay_message(destination, peer, retained);
+  if (peer.relay_state->has_path &&
+      fits_relay_queue(retained, peer.stream.get_retained_bytes() - get_size_bytes(retained.message.payload)))
+    relay_message(destination, peer, retained);
 }
 
 void ReroutingNetwork::send_to_address(const Address& address, Lane lane, MessageType type, BufferChain payload) {
@@ -144,7 +152,7 @@ void ReroutingNetwork::send_directly(NodeId id, Peer& peer, PeerStream::Retained
   if (link == nullptr) return send_on_main_link(id, peer, retained);
   retained.is_on_direct_link = true;
   retained.data_link_time = now;
-  link->send_message(retained.message.type, peer.stream.encode_message(&retained));
+  link->send_message(retained.lane, retained.message.type, peer.stream.encode_message(&retained));
 }
 
 void ReroutingNetwork::send_on_main_link(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
@@ -179,7 +187,13 @@ void ReroutingNetwork::check_data_links(NodeId id, Peer& peer) {
   }
   // A step waits for that message, and only traffic on the main link shows that the path is dead.
   if (is_urgent_message_overdue) probe_link(id);
-  if (!peer.data_links.check_links(oldest_send_time, now)) resend_data_link_messages(id, peer);
+  const DataLinkGroup::State state = peer.data_links.check_links(oldest_send_time, now);
+  if (state == DataLinkGroup::State::kUsable) return;
+  resend_data_link_messages(id, peer);
+  if (state == DataLinkGroup::State::kIdle) return;
+  process_.log(LogLevel::kInfo, fmt::format("a data link to {} is {}: using the main link for a while",
+                                            find_address(id).value_or("a former member"),
+                                            state == DataLinkGroup::State::kBroken ? "broken" : "stalled"));
 }
 
 void ReroutingNetwork::relay_message(NodeId id, Peer& peer, PeerStream::RetainedMessage& retained) {
@@ -211,8 +225,12 @@ void ReroutingNetwork::use_direct_link(NodeId id, Peer& peer) {
 void ReroutingNetwork::use_relay_path(NodeId id, Peer& peer) {
   if (!peer.relay_state) return;
   *peer.relay_state = {.has_path = true, .probe_time = clock_.get_time(), .check_count = peer.relay_state->check_count};
+  std::uint64_t preceding_bytes = 0;
   for (PeerStream::RetainedMessage& retained : peer.stream.get_retained_messages()) {
-    if (peer.is_relayed(retained.lane) && retained.loss_time <= clock_.get_time()) relay_message(id, peer, retained);
+    if (peer.is_relayed(retained.lane) && retained.loss_time <= clock_.get_time() &&
+        fits_relay_queue(retained, preceding_bytes))
+      relay_message(id, peer, retained);
+    preceding_bytes += get_size_bytes(retained.message.payload);
   }
 }
 

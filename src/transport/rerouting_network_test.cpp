@@ -201,6 +201,22 @@ TEST_F(ReroutingTest, RelayDropsMessagesAtItsQueueLimit) {
   EXPECT_LE(relay.get_queued_bytes(destination), kMaxRelayQueueBytes + payload.size());
 }
 
+TEST_F(ReroutingTest, MessagesBehindOneThatFillsTheRelayAreNotLost) {
+  block_link(0, 1);
+  const auto measure_delivery = [&](std::size_t following_count) {
+    const Duration start_time = simulator.get_time();
+    get_member(0).send_message(get_member(1), Lane::kHalo, kMaxRelayQueueBytes + (1 << 20));
+    for (; following_count > 0; --following_count) get_member(0).send_message(get_member(1), Lane::kHalo);
+    EXPECT_TRUE(simulator.run_until([&] { return has_delivered(0, 1); }, 300s));
+    const Duration elapsed_time = simulator.get_time() - start_time;
+    simulator.run_for(1s);
+    return elapsed_time;
+  };
+  const Duration single_time = measure_delivery(0);
+  EXPECT_LT(measure_delivery(3), single_time + 1s);
+  expect_no_failure();
+}
+
 TEST_F(ReroutingTest, ReportsAMemberThatNoPathReaches) {
   simulator.get_fabric().partition({machines[1]->get_index()});
   get_member(0).send_message(get_member(1));
@@ -385,6 +401,15 @@ TEST_F(HaloLinkTest, CarriesLargeHalos) {
   EXPECT_FALSE(wait_for_delivery(1s));
   EXPECT_TRUE(wait_for_delivery(6s));
   expect_no_failure();
+}
+
+TEST_F(HaloLinkTest, LargeHaloOvertakesAMigration) {
+  get_member(0).send_message(get_member(1), Lane::kMigration, 64 << 20);
+  simulator.run_for(1ms);
+  send_halo();
+  const auto& counts = get_member(1).received_counts[get_member(0).get_id()];
+  ASSERT_TRUE(simulator.run_until([&] { return counts[static_cast<std::size_t>(Lane::kHalo)] == 2; }, 5s));
+  EXPECT_EQ(counts[static_cast<std::size_t>(Lane::kMigration)], 0);
 }
 
 TEST_F(HaloLinkTest, DeadPathIsBypassedBeforeTheLinkTimesOut) {

@@ -239,7 +239,7 @@ void TcpConnection::receive_frames() {
   wait_for_input();
 }
 
-/// A data link has one lane, so no message can end before the current one.
+/// The rest of the partial messages is sure to arrive, and delays a more urgent message by one frame at most.
 void TcpConnection::update_receive_threshold() {
   const std::size_t awaited_bytes = std::min(reader_->count_awaited_bytes(), kMaxFrameDataBytes);
   const std::size_t threshold_bytes = awaited_bytes < context_.read_buffer.size() ? 1 : awaited_bytes;
