@@ -1,15 +1,11 @@
 """`stop` right after a loss of nodes that pauses the run."""
 
-import pytest
-
 from cluster_harness import is_process_alive, wait_until
 
 # A paused node exits 3 s after the request, and `stop` gives up after 30 s.
 EXIT_TIMEOUT_S = 20
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="`stop` skips every second address, so it polls the live nodes and commands the dead ones")
 def test_stop_reaches_live_nodes_that_alternate_with_dead_ones(start_cluster, processes):
     cluster = start_cluster(4)
     cluster.run.wait_for_lines(3)

@@ -346,7 +346,9 @@ Step request_stop(Cluster& cluster) {
       const std::optional<CommandReply> result = cluster.send_command({.kind = CommandKind::kStop});
       const bool is_refused = result && !result->is_accepted;
       may_take_effect |= !is_refused;
-      const std::optional<StatusReply> current = is_refused ? cluster.query_nodes(kAllMembers) : std::nullopt;
+      // Commands and polls share one rotation of the addresses, so the commands may reach only dead nodes.
+      const std::optional<StatusReply> current =
+          is_refused || !result ? cluster.query_nodes(kAllMembers) : std::nullopt;
       if (current && current->status.state == RunState::kPaused) {
         may_take_effect = true;
         status = stop_paused_nodes(cluster, *current);

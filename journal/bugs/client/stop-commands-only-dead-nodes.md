@@ -10,6 +10,6 @@ were killed instead, the nodes exited within seconds.
 command to a dead one. `request_stop` calls `stop_paused_nodes` only after a refused command, so it never does. Only the
 first command reaches a live node, and it has no effect if the run is not yet paused.
 
-**Fix.** None yet: the bug is open. `request_stop` could also act on a paused status from its poll.
+**Fix.** `request_stop` asks all nodes for their status after an unanswered command too, and not only after a refused one.
 
-**Test.** `test_stop_reaches_live_nodes_that_alternate_with_dead_ones`, which is expected to fail.
+**Test.** `test_stop_reaches_live_nodes_that_alternate_with_dead_ones`.
