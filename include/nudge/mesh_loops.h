@@ -16,7 +16,7 @@ inline constexpr int kLaneCount = 4;
 #endif
 
 [[gnu::always_inline]] inline void prefetch_line(const void* address) {
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(__clang__)
   // g++ assumes that __builtin_prefetch writes memory, and would load and check every view again in each row.
   asm volatile("prefetcht1 %a0" : : "p"(address));
 #else

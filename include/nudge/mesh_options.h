@@ -108,6 +108,16 @@ struct WallGhost {
 namespace detail {
 /// As reflect_even, but a stage field that has it inherits the wall of its state.
 [[nodiscard]] inline double reflect_by_default(const WallGhost& ghost) { return reflect_even(ghost); }
+
+/// A Prolongation, by default kLimited. A stage field inherits that of its state unless one was assigned.
+struct ProlongationOption {
+  constexpr ProlongationOption() = default;
+  constexpr ProlongationOption(Prolongation prolongation) : value(prolongation), is_assigned(true) {}
+  constexpr operator Prolongation() const { return value; }
+
+  Prolongation value = Prolongation::kLimited;
+  bool is_assigned = false;
+};
 }  // namespace detail
 
 struct FieldOptions {
@@ -121,7 +131,7 @@ struct FieldOptions {
   int component_count = 1;
   std::optional<int> face_axis;               ///< If set, values lie on the faces normal to this axis.
   Lifetime lifetime = Lifetime::kPersistent;  ///< A kStep field is not stored, and is written before it is read.
-  Prolongation prolongation = Prolongation::kLimited;
+  detail::ProlongationOption prolongation;    ///< A Prolongation, by default kLimited.
   /// By default kLimited limits all components of a cell together, which keeps every linear relation between them, such
   /// as mass fractions with a sum of 1. Set this for unrelated components, so that a shock in one flattens no other.
   bool limits_components_separately = false;

@@ -55,7 +55,7 @@ struct IterationLoop {
     const std::span<const double> iterate = workspace.get_vector(kIterateVector),
                                   scale = workspace.get_vector(kScaleVector),
                                   direction = workspace.gmres.get_direction();
-    const double perturbation = workspace.control.linearization.perturbation;
+    const double perturbation = workspace.control.linearization.perturbation * workspace.control.direction_factor;
     for (std::size_t index = 0; index < input.size(); ++index)
       input[index] = iterate[index] + perturbation * scale[index] * direction[index];
   }
@@ -69,7 +69,7 @@ struct IterationLoop {
     } else if (request == Request::kIterate && preconditioner) {
       std::ranges::transform(workspace.gmres.get_newest_vector(), workspace.get_vector(kScaleVector),
                              open_input(task, *preconditioner).begin(), std::multiplies());
-    } else if (request == Request::kIterate) {
+    } else if (request == Request::kIterate || request == Request::kRescale) {
       perturb_iterate(task, workspace);
     }
   }
@@ -83,6 +83,7 @@ struct IterationLoop {
   int finish_operation = kNoOperation;
   BlockId control_block = 0;
   BlockId vectors_block = 0;
+  std::optional<BlockId> outer_control_block;  ///< Of the implicit step whose operator contains this loop.
 };
 
 /// Has one task by default, which accesses the workspace and the operation's fields.
@@ -106,6 +107,7 @@ class LoopOperation : public Operation {
   StageBuilder& add_loop_task(StageBuilder& builder, std::uint64_t argument) const {
     builder.add_task(task_type_, argument);
     for (const BlockId block : loop->list_blocks()) builder.writes(block);
+    if (loop->outer_control_block) builder.writes(*loop->outer_control_block);
     for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
     for (const Field field : accesses.written_fields) builder.writes(get_current_block(field));
     return builder;
@@ -149,7 +151,8 @@ class RequestOperation : public LoopOperation {
     if (request == Request::kMeasure || request == Request::kReorthogonalize) return index;
     if (request == Request::kFinish) return loop->finish_operation;
     const auto& map = request == Request::kIterate ? loop->preconditioner : loop->explicit_map;
-    return (map && request != Request::kApplyOperator ? *map : loop->implicit_map).first_operation;
+    const bool is_implicit = !map || request == Request::kApplyOperator || request == Request::kRescale;
+    return (is_implicit ? loop->implicit_map : *map).first_operation;
   }
 };
 
@@ -163,10 +166,18 @@ class StartIteration final : public RequestOperation {
     const auto reserve_block = [&](const std::string& part) {
       return program.reserve_block(fmt::format("{} of the iteration at depth {}", part, scope.loop_depth));
     };
-    loop->control_block = reserve_block("control");
+    loop->control_block = reserve_iteration_control(program, scope.loop_depth + 1);
+    if (scope.trial_depth > 0) loop->outer_control_block = reserve_iteration_control(program, scope.trial_depth);
     loop->vectors_block = reserve_block("vectors");
     for (std::size_t part = 0; std::cmp_less(part, std::bit_width(loop->shape.restart_length)); ++part)
       loop->shape.blocks[part] = reserve_block(fmt::format("basis part {}", part));
+  }
+
+  int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
+    // The operators see the iteration of the user's loop in the counter of this one.
+    auto& iterations = stage.get_cursor().iterations;
+    iterations[scope.loop_depth] = scope.loop_depth > 0 ? iterations[scope.loop_depth - 1] : 0;
+    return RequestOperation::finish_stage(stage, outcome);
   }
 
  private:
@@ -180,6 +191,7 @@ class StartIteration final : public RequestOperation {
     task.resize_block(loop->vectors_block, loop->method->count_vectors() * loop->shape.vector_size * sizeof(double),
                       Lifetime::kStep);
     Workspace workspace = loop->open_workspace(task);
+    workspace.control = {};
     // A temporary field that nothing has written is zero.
     std::ranges::copy(view_as<double>(task.read_block(get_current_block(loop->unknown))),
                       workspace.get_vector(kIterateVector).begin());
@@ -217,24 +229,63 @@ class AdvanceIteration final : public RequestOperation {
 
   void run_task(const PatchStage& stage, TaskContext& task) const override {
     Workspace workspace = loop->open_workspace(task);
-    const Request request = workspace.control.request;
-    const bool is_iteration = request == Request::kIterate || request == Request::kReorthogonalize;
-    if (task.get_argument() == kContribute) {
-      const auto values = view_as<double>(task.read_block(get_current_block(accesses.read_fields.front())));
-      if (request == Request::kIterate) compute_image(workspace, values);
-      return task.contribute(
-          get_private_reduction_key(stage).round,
-          is_iteration ? workspace.gmres.compute_products() : loop->method->measure_values(workspace, values));
+    const ReductionKey key = get_private_reduction_key(stage);
+    if (task.get_argument() == kContribute) return task.contribute(key.round, compute_sums(task, workspace));
+    Request request = Request::kFinish;
+    try {
+      request = select_request(workspace, task.get_reduction(key));
+    } catch (const Error& error) {
+      // All patches have the same sums, so all end the loop.
+      if (!loop->outer_control_block) throw;
+      record_trial_failure(task, *loop->outer_control_block, error.what());
     }
-    const std::span<const double> sums = task.get_reduction(get_private_reduction_key(stage));
-    loop->prepare_request(
-        task, workspace,
-        is_iteration ? complete_iteration(workspace, sums) : loop->method->apply_sums(workspace, sums));
+    loop->prepare_request(task, workspace, request);
+  }
+
+  [[nodiscard]] static bool is_iteration(Request request) {
+    return request == Request::kIterate || request == Request::kRescale;
+  }
+
+  [[nodiscard]] std::vector<double> compute_sums(const TaskContext& task, Workspace& workspace) const {
+    auto values = view_as<double>(task.read_block(get_current_block(accesses.read_fields.front())));
+    std::vector<double> invalid_values;
+    if (TrialFailure& failure = workspace.control.failure; failure.has_error()) {
+      if (!loop->method->is_trial(workspace)) throw Error(failure.message.data());
+      failure = {};
+      invalid_values.assign(workspace.vector_size, std::numeric_limits<double>::quiet_NaN());
+      values = invalid_values;
+    }
+    const Request request = workspace.control.request;
+    if (request == Request::kReorthogonalize) return workspace.gmres.compute_products();
+    if (!is_iteration(request)) return loop->method->measure_values(workspace, values);
+    compute_image(workspace, values);
+    std::vector<double> sums = workspace.gmres.compute_products();
+    const std::span<const double> direction = workspace.gmres.get_direction();
+    if (loop->preconditioner) sums.push_back(compute_inner_product(direction, direction));
+    return sums;
+  }
+
+  [[nodiscard]] Request select_request(Workspace& workspace, std::span<const double> sums) const {
+    IterationControl& control = workspace.control;
+    if (control.request == Request::kReorthogonalize) return complete_iteration(workspace, sums);
+    if (!is_iteration(control.request)) return loop->method->apply_sums(workspace, sums);
+    if (!loop->preconditioner) return complete_iteration(workspace, sums);
+    // The norm is known only now. The next directions are usually similar, so few evaluations are repeated.
+    const double norm = std::sqrt(sums.back()), scaled_norm = control.direction_factor * norm;
+    if (std::isnormal(norm) && (scaled_norm < control.linearization.min_direction_norm ||
+                                scaled_norm > control.linearization.max_direction_norm)) {
+      control.direction_factor =
+          std::sqrt(control.linearization.min_direction_norm * control.linearization.max_direction_norm) / norm;
+      return Request::kRescale;
+    }
+    return complete_iteration(workspace, sums.first(sums.size() - 1));
   }
 
   static void compute_image(const Workspace& workspace, std::span<const double> values) {
-    const auto [identity_factor, jacobian_factor, perturbation] = workspace.control.linearization;
-    const double factor = jacobian_factor / perturbation;
+    const Linearization& linearization = workspace.control.linearization;
+    const double identity_factor = linearization.identity_factor;
+    const double factor =
+        linearization.jacobian_factor / (linearization.perturbation * workspace.control.direction_factor);
     const std::span<double> image = workspace.gmres.get_image();
     const std::span<const double> base = workspace.get_vector(kOperatorValue),
                                   scale = workspace.get_vector(kScaleVector),
@@ -300,30 +351,19 @@ void check_iteration_options(const Program& program, const IterationOptions& opt
 
 void create_map_fields(SimulationBase& simulation, Program& program, const IterationOptions& options,
                        IterationLoop& loop) {
-  FieldOptions input = program.fields[options.unknown.index];
-  input.lifetime = Lifetime::kStep;
-  const FieldOptions rate{
-      .component_count = input.component_count, .lifetime = Lifetime::kStep, .volume_weight = input.volume_weight};
-  const auto add_field = [&](const char* role, const FieldOptions& field) {
-    return simulation.add_field(fmt::format("{} of {}", role, options.name), field);
-  };
-  const auto add_stage = [&](const char* role) {
-    const Field field = add_field(role, input);
-    program.stage_fields.add_stage(field, options.unknown);
+  using Role = FieldDerivation::Role;
+  const auto add_field = [&](const char* prefix, Role role) {
+    const FieldDerivation derivation{options.unknown, role, options.is_linear || role == Role::kCorrection};
+    const Field field = simulation.add_field(fmt::format("{} of {}", prefix, options.name),
+                                             derivation.derive_options(program.fields[options.unknown.index]));
+    program.stage_fields.add_derived_field(field, derivation);
     return field;
   };
-  if (options.apply_explicit) loop.explicit_map = {add_stage("explicit input"), add_field("explicit output", rate)};
-  // A limiter would make the difference quotients discontinuous.
-  if (input.prolongation == Prolongation::kLimited) input.prolongation = Prolongation::kQuadratic;
-  loop.implicit_map = {add_stage("input"), add_field("output", rate)};
-  if (!options.precondition) return;
-  input.is_admissible = nullptr;
-  input.wall = [wall = input.wall](WallGhost ghost) {
-    // At this value the constant term vanishes in the rounding, so a slope of 1 or -1 is exact.
-    const double value = std::exchange(ghost.mirror_value, 0x1p200);
-    return std::clamp(wall(ghost) * 0x1p-200, -1.0, 1.0) * value;
-  };
-  loop.preconditioner = {add_field("residual", input), add_field("correction", input)};
+  if (options.apply_explicit)
+    loop.explicit_map = {add_field("explicit input", Role::kValue), add_field("explicit output", Role::kRate)};
+  loop.implicit_map = {add_field("input", Role::kValue), add_field("output", Role::kRate)};
+  if (options.precondition)
+    loop.preconditioner = {add_field("residual", Role::kCorrection), add_field("correction", Role::kCorrection)};
 }
 
 }  // namespace
@@ -361,6 +401,7 @@ Operation& add_iteration_loop(SimulationBase& simulation, Program& program, cons
   // The loop only gives the user's operations the scope of repeated ones. The jumps bypass its own operations.
   simulation.add_do_while(
       [&] {
+        if (!options.is_linear) program.open_scope.trial_depth = program.open_scope.loop_depth;
         if (loop->preconditioner) {
           add_map(options.precondition, *loop->preconditioner);
           program.add_operation<PerturbIterate>(options.name + ".perturb", loop).accesses = {

@@ -7,6 +7,7 @@
 
 #include "implicit/flexible_gmres.h"
 #include "mesh/patch_stage.h"
+#include "mesh/trial_failure.h"
 
 namespace nudge::mesh {
 
@@ -16,6 +17,7 @@ enum class Request : std::uint64_t {
   kMeasure,
   kIterate,          ///< Continue the cycle of GMRES.
   kReorthogonalize,  ///< Sum the products of GMRES again, without an operator.
+  kRescale,          ///< Apply the operator to the same direction again, with another direction_factor.
   kFinish,
 };
 
@@ -24,7 +26,10 @@ enum class Request : std::uint64_t {
 struct Linearization {
   double identity_factor = 0;
   double jacobian_factor = 1;
-  double perturbation = 1;  ///< The multiple of a direction over which J is a difference quotient.
+  double perturbation = 1;  ///< The multiple of a unit direction over which J is a difference quotient.
+  /// A preconditioner's result has any norm. The quotient is accurate for a norm in this range.
+  double min_direction_norm = 1e-4;
+  double max_direction_norm = 3;
 };
 
 /// The latest norms, for the message of a failure.
@@ -39,9 +44,11 @@ struct NormHistory {
 
 /// Equal on all patches. It has no padding, because it lies in a block.
 struct IterationControl {
+  TrialFailure failure;  ///< Of this patch alone.
   Request request{};
   GmresProgress gmres;
   Linearization linearization;
+  double direction_factor = 1;  ///< Brings the preconditioner's results into the range of the linearization.
   std::uint64_t krylov_iteration_count = 0;
   NormHistory residuals;
 };
@@ -96,6 +103,8 @@ class IterativeMethod {
   [[nodiscard]] virtual Request apply_sums(Workspace& workspace, std::span<const double> sums) const = 0;
   /// After a cycle, which has set the kUpdateVector.
   [[nodiscard]] virtual Request apply_update(Workspace& workspace) const = 0;
+  /// True if the method recovers when the pending evaluation is not finite.
+  [[nodiscard]] virtual bool is_trial(const Workspace& /*workspace*/) const { return false; }
   /// After each request.
   virtual void set_scalars(ConstBytes /*state_bytes*/, std::span<double> /*scalars*/) const {}
   [[nodiscard]] virtual std::vector<double> list_counts(const Workspace& workspace) const = 0;
@@ -108,6 +117,7 @@ struct IterationOptions {
   FieldMap apply_operator;
   FieldMap apply_explicit;
   FieldMap precondition;
+  bool is_linear = false;  ///< Otherwise the operators get trial states. See trial_failure.h.
   int restart_length = 0;
   std::optional<Reduction> counts;
   int count_size = 1;

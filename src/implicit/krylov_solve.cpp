@@ -6,6 +6,31 @@
 namespace nudge::mesh {
 namespace {
 
+/// The squares of values far from 1 overflow or underflow, so a patch sums them with one of these factors.
+constexpr std::array kSquareFactors{0x1p600, 1.0, 0x1p-600};
+
+/// Appends this patch's terms of the norm of `values`, one for each of kSquareFactors.
+void append_squares(std::span<const double> values, std::vector<double>& sums) {
+  double max_value = 0;
+  for (const double value : values) max_value = std::max(max_value, std::abs(value));
+  const std::size_t range = max_value < 0x1p-400 ? 0 : max_value <= 0x1p400 ? 1 : 2;
+  std::vector<double> scaled_values;
+  if (range != 1) {
+    for (const double value : values) scaled_values.push_back(kSquareFactors[range] * value);
+    values = scaled_values;
+  }
+  for (std::size_t index = 0; index < kSquareFactors.size(); ++index)
+    sums.push_back(index == range ? compute_inner_product(values, values) : 0);
+}
+
+/// The norm of the vector number `index` of append_squares.
+double compute_norm(std::span<const double> sums, std::size_t index) {
+  double norm = 0;
+  for (std::size_t range = 0; range < kSquareFactors.size(); ++range)
+    norm = std::hypot(norm, std::sqrt(sums[index * kSquareFactors.size() + range]) / kSquareFactors[range]);
+  return norm;
+}
+
 class KrylovSolve final : public IterativeMethod {
  public:
   KrylovSolve(const Program& program, std::string name, const KrylovProblem& problem)
@@ -37,25 +62,35 @@ class KrylovSolve final : public IterativeMethod {
     std::ranges::transform(workspace.get_vector(kSourceVector), values, workspace.get_vector(kResidualVector).begin(),
                            std::minus());
     std::vector<double> squares;
-    for (const int vector : std::array<int, 3>{kResidualVector, kGuessVector, kIterateVector})
-      squares.push_back(compute_inner_product(workspace.get_vector(vector), workspace.get_vector(vector)));
+    for (const int vector : std::array<int, 4>{kResidualVector, kGuessVector, kIterateVector, kUpdateVector})
+      append_squares(workspace.get_vector(vector), squares);
     return squares;
   }
 
   [[nodiscard]] Request apply_sums(Workspace& workspace, std::span<const double> sums) const override {
-    const double residual_norm = std::sqrt(sums[0]);
+    const double residual_norm = compute_norm(sums, 0), guess_norm = compute_norm(sums, 1),
+                 iterate_norm = compute_norm(sums, 2), update_norm = compute_norm(sums, 3);
     if (residual_norm == 0) return Request::kFinish;
     double& reference_norm = workspace.get_state<State>().reference_norm;
     if (reference_norm == 0) {
       reference_norm = residual_norm;
-      if (sums[1] != 0 && std::isfinite(residual_norm)) {
+      if (guess_norm != 0 && std::isfinite(residual_norm)) {
         std::ranges::copy(workspace.get_vector(kGuessVector), workspace.get_vector(kIterateVector).begin());
         return Request::kApplyOperator;
       }
     }
-    workspace.control.residuals.add_norm(residual_norm / reference_norm);
+    NormHistory& residuals = workspace.control.residuals;
+    const bool has_stalled = residuals.count > 0 && residual_norm / reference_norm > 0.5 * residuals.get_latest();
+    residuals.add_norm(residual_norm / reference_norm);
     if (!std::isfinite(residual_norm)) throw_non_finite_error(workspace);
     if (residual_norm <= tolerance_ * reference_norm) return Request::kFinish;
+    // The cycle has solved for the rest, but the iterate cannot represent it.
+    const GmresProgress& cycle = workspace.control.gmres;
+    const double rounding_error = std::max(kRoundingUlpCount * Limits::epsilon() * iterate_norm, Limits::min());
+    if (cycle.column_count > 0 && cycle.residual_norm <= cycle.target_norm &&
+        (residual_norm < Limits::min() || (has_stalled && update_norm <= rounding_error))) {
+      return Request::kFinish;
+    }
     if (workspace.control.krylov_iteration_count >= max_iteration_count_) {
       throw Error(fmt::format(
           "'{}' has not reached its tolerance of {} in {} iterations. Its relative residuals at the last restarts were "
@@ -64,8 +99,8 @@ class KrylovSolve final : public IterativeMethod {
           name_, tolerance_, workspace.control.krylov_iteration_count, workspace.control.residuals.format_norms()));
     }
     // The operator is affine, so a long step has no truncation error, and it outweighs the rounding of the iterate.
-    const double perturbation = 0x1p20 * std::max(residual_norm, std::sqrt(sums[2]));
-    return workspace.start_cycle({0, 1, perturbation}, residual_norm, 0.9 * tolerance_ * reference_norm);
+    const double perturbation = 0x1p20 * std::clamp(std::max(residual_norm, iterate_norm), 0x1p-900, 0x1p900);
+    return workspace.start_cycle({0, 1, perturbation, 1e-6, 1e6}, residual_norm, 0.9 * tolerance_ * reference_norm);
   }
 
   [[nodiscard]] Request apply_update(Workspace& workspace) const override {
@@ -80,6 +115,9 @@ class KrylovSolve final : public IterativeMethod {
   }
 
  private:
+  using Limits = std::numeric_limits<double>;
+  static constexpr double kRoundingUlpCount = 16;
+
   enum OwnVector : int { kSourceVector = kFirstOwnVector, kGuessVector };
 
   struct State {
@@ -110,6 +148,7 @@ void SimulationBase::add_krylov_solve(const std::string& name, const KrylovProbl
                       .sources = {problem.source},
                       .apply_operator = problem.apply_operator,
                       .precondition = problem.precondition,
+                      .is_linear = true,
                       .restart_length = problem.restart_length,
                       .counts = problem.iteration_count},
                      std::make_unique<KrylovSolve>(*program_, name, problem));

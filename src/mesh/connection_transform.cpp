@@ -70,11 +70,14 @@ void shift_along_axis(Region& region, FieldComponent source, FieldComponent resu
   const auto& patch = dynamic_cast<const PatchRegion&>(region);
   const FieldSpec spec = create_shifted_spec(patch.get_field_spec(source.field), patch.get_field_spec(result.field),
                                              source.component, result.component);
+  const bool has_labels = patch.get_field_spec(source.field).restriction != Restriction::kMean ||
+                          patch.get_field_spec(result.field).restriction != Restriction::kMean;
   const int cell_count = cells.upper[shift.axis];
   const int first_component = spec.component_count > 1 ? 0 : source.component;
   std::vector<double> components(spec.is_admissible ? spec.component_count * cell_count : 0);
   get_layer(cells, shift.axis, 0).for_each_index([&](const Index& start) {
-    const double distance = compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start));
+    double distance = compute_distance_in_cells(shift, geometry, geometry.get_cell_center(start));
+    if (has_labels) distance = std::round(distance);
     const PeriodicLine target{&output(start, result.component), output.strides[shift.axis], cell_count};
     const double* first_value = &input(start, source.component);
     if (components.empty()) return copy_shifted_line(first_value, input.strides[shift.axis], target, distance);

@@ -90,6 +90,7 @@ class RetryBackupOperation final : public Operation {
     }
     back_up_open_contributions(stage.program, outcome.get_patch(), restores_);
     save_retry_rounds(stage, outcome.get_patch(), !restores_);
+    back_up_scalars(stage, outcome.get_patch());
     Cursor& cursor = stage.get_cursor();
     if (restores_) {
       ++cursor.attempt;
@@ -102,6 +103,19 @@ class RetryBackupOperation final : public Operation {
   [[nodiscard]] bool restores_fields() const override { return restores_; }
 
  private:
+  /// The time of an implicit step belongs to its state. Other scalars pass the condition's choices to the next attempt.
+  void back_up_scalars(PatchStage& stage, PatchEditor& patch) const {
+    const Program& program = stage.program;
+    if (!program.retry_scalars_block) return;
+    const std::span<double> saved = view_as<double>(
+        patch.resize_block(*program.retry_scalars_block, program.scalars.size() * sizeof(double), Lifetime::kStep));
+    for (std::size_t scalar = 0; scalar < saved.size(); ++scalar) {
+      double& value = stage.descriptor.scalars[scalar];
+      if (!restores_) saved[scalar] = value;
+      if (program.scalars[scalar].is_restored_by_retry) value = saved[scalar];
+    }
+  }
+
   bool restores_;
   std::vector<BlockBackup> backups_;
 };

@@ -19,6 +19,8 @@ struct PatchStage;
 /// The constructs that enclose an operation.
 struct Scope {
   int loop_depth = 0;
+  /// The loop_depth of the operators of the innermost implicit step, or 0. See trial_failure.h.
+  int trial_depth = 0;
   bool is_in_retry = false;
   bool is_in_subcycle = false;
   /// The first operation of the innermost loop or subcycle.

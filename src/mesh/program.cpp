@@ -54,6 +54,8 @@ void compile_operations(Program& program) {
   compile_ghost_selections(program);
   compile_prefetches(program);
   compile_field_liveness(program);
+  if (std::ranges::any_of(program.scalars, &ScalarSpec::is_restored_by_retry))
+    program.retry_scalars_block = program.reserve_block("backup of scalars");
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ struct ScalarSpec {
   std::string name;
   double initial_value = 0;
   std::optional<std::string> implicit_step;  ///< The name of one that advances this scalar as its time.
+  bool is_restored_by_retry = false;         ///< True if such a step is inside add_retry.
 };
 
 /// Persistent blocks come first, so that a stored patch lists few empty ones: the payload, then field i at 1 + i.
@@ -116,6 +117,8 @@ struct Program {
   BlockId ordering_block = 0;  ///< Always empty. Accesses to it only order tasks.
   /// See save_retry_rounds.
   std::optional<BlockId> retry_rounds_block;
+  /// The scalars before the first attempt of a retry. Only if one is_restored_by_retry.
+  std::optional<BlockId> retry_scalars_block;
   int agreement_operation = kNoOperation;
 
   std::mutex compile_mutex;

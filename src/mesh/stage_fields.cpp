@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numbers>
 
 #include "mesh/program.h"
 
@@ -51,17 +52,21 @@ class StageWall final : public WallRegion {
   Field stage_;
 };
 
-/// Compares the weights along the diagonal of the domain, at the root level.
+/// Compares the weights in root cells at the corners of the domain, and at a low-discrepancy sequence of points.
 bool has_equal_weights(const Topology& topology, const FieldSpec& stage, const FieldSpec& state) {
   if (!stage.volume_weight || !state.volume_weight) return !stage.volume_weight == !state.volume_weight;
   const MeshOptions& options = topology.get_options();
-  constexpr int kSampleCount = 16;
+  constexpr int kCornerCount = 8;
+  constexpr int kSampleCount = 4096;
+  constexpr std::array kIncrements{std::numbers::sqrt2, std::numbers::sqrt3, std::numbers::phi};
   for (int sample = 0; sample < kSampleCount; ++sample) {
     PatchLocation root;
     Index cell{};
     for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
       const std::int64_t cell_count = options.patch_shape[axis];
-      const std::int64_t index = (cell_count * options.root_patches[axis] - 1) * sample / (kSampleCount - 1);
+      const double fraction = sample < kCornerCount ? sample >> axis & 1 : std::fmod(sample * kIncrements[axis], 1);
+      const std::int64_t index =
+          std::llround(static_cast<double>(cell_count * options.root_patches[axis] - 1) * fraction);
       root.position[axis] = static_cast<int>(index / cell_count);
       cell[axis] = static_cast<int>(index % cell_count);
     }
@@ -70,6 +75,36 @@ bool has_equal_weights(const Topology& topology, const FieldSpec& stage, const F
     if (std::abs(get_volume_weight(stage, geometry, cell) - expected) > 1e-12 * expected) return false;
   }
   return true;
+}
+
+/// Replaces the options of `field`, and keeps its name and boundary kernels.
+void replace_options(const Topology& topology, FieldSpec& field, FieldOptions options) {
+  FieldSpec spec = create_field_spec(topology, field.name, std::move(options));
+  spec.boundary_kernels = std::move(field.boundary_kernels);
+  spec.boundary_inputs = std::move(field.boundary_inputs);
+  field = std::move(spec);
+}
+
+/// Gives `target` the boundary kernel of `source` along `axis`, unless it has its own.
+void copy_boundary_kernel(Program& program, Field source, Field target, int axis) {
+  const BoundaryKernel& kernel = program.fields[source.index].boundary_kernels[axis];
+  FieldSpec& spec = program.fields[target.index];
+  if (!kernel || spec.boundary_kernels[axis]) return;
+  for (const Field input : program.fields[source.index].boundary_inputs) {
+    if (input != source) add_handle(spec.boundary_inputs, input);
+  }
+  spec.boundary_kernels[axis] = [kernel, source, target](WallRegion& wall) {
+    StageWall stage_wall(wall, source, target);
+    kernel(stage_wall);
+  };
+}
+
+/// At this multiple of its argument, the constant term of an affine function vanishes in the rounding.
+constexpr double kLinearizingFactor = 0x1p200;
+
+void scale_crossing_values(const ConnectionValues& crossing, double factor) {
+  for (int component = 0; component < crossing.values.component_count; ++component)
+    crossing.box.for_each_index([&](const Index& index) { *crossing.values.get_address(index, component) *= factor; });
 }
 
 /// Returns false if `transform` changes no value.
@@ -88,21 +123,6 @@ bool try_transform(const std::function<void(const ConnectionValues&)>& transform
   transform(crossing);
   copy_bits(new_words);
   return new_words != former_words;
-}
-
-/// A transform that ignores a stage field gets its values again, as those of the state.
-void transform_stage(const std::function<void(const ConnectionValues&)>& transform, ConnectionValues crossing,
-                     const std::vector<Field>& states) {
-  if (try_transform(transform, crossing)) return;
-  const Field stage = crossing.field;
-  for (const Field state : states) {
-    crossing.field = state;
-    if (!try_transform(transform, crossing) || states.size() == 1) continue;
-    throw Error(
-        fmt::format("field number {} is a stage of several states, so it cannot inherit the connection's transform of "
-                    "field number {}; transform it too, or give each state its own stage field",
-                    stage.index, state.index));
-  }
 }
 
 /// One stage field, and the states that it serves.
@@ -133,13 +153,10 @@ class StageInheritance {
     };
     if (is_common(&FieldOptions::limits_components_separately))
       stage_.limits_components_separately |= state.limits_components_separately;
-    if (stage_.prolongation != Prolongation::kLimited || !is_common(&FieldOptions::prolongation)) return;
+    if (stage_.prolongation.is_assigned || !is_common(&FieldOptions::prolongation)) return;
     FieldOptions options = stage_;
     options.prolongation = state.prolongation;
-    FieldSpec spec = create_field_spec(program_.topology, stage_.name, std::move(options));
-    spec.boundary_kernels = std::move(stage_.boundary_kernels);
-    spec.boundary_inputs = std::move(stage_.boundary_inputs);
-    stage_ = std::move(spec);
+    replace_options(program_.topology, stage_, std::move(options));
   }
 
   void inherit_wall() {
@@ -156,22 +173,15 @@ class StageInheritance {
     if (stage_.boundary_kernels[axis] || stage_.halo_width == 0 || !has_walls(program_.topology)) return;
     check_unambiguous("boundary kernel", [&](const FieldSpec& spec) { return spec.boundary_kernels[axis] != nullptr; });
     const Field state = states_.front();
-    const BoundaryKernel& kernel = get_spec(state).boundary_kernels[axis];
-    if (!kernel) return;
+    if (!get_spec(state).boundary_kernels[axis]) return;
     for (const Field input : get_spec(state).boundary_inputs) {
-      if (input == state) continue;
-      if (contains_handle(staged_states, input)) {
-        throw Error(fmt::format(
-            "field '{0}' is a stage of '{1}', whose boundary kernel at the walls of axis {2} reads '{3}', which has "
-            "stages too; call set_boundary_kernel for '{0}', with the matching stage of '{3}' as its input",
-            stage_.name, get_spec(state).name, axis, get_spec(input).name));
-      }
-      add_handle(stage_.boundary_inputs, input);
+      if (input == state || !contains_handle(staged_states, input)) continue;
+      throw Error(fmt::format(
+          "field '{0}' is a stage of '{1}', whose boundary kernel at the walls of axis {2} reads '{3}', which has "
+          "stages too; call set_boundary_kernel for '{0}', with the matching stage of '{3}' as its input",
+          stage_.name, get_spec(state).name, axis, get_spec(input).name));
     }
-    stage_.boundary_kernels[axis] = [kernel, state, stage = field_](WallRegion& wall) {
-      StageWall stage_wall(wall, state, stage);
-      kernel(stage_wall);
-    };
+    copy_boundary_kernel(program_, state, field_, axis);
   }
 
  private:
@@ -196,12 +206,37 @@ class StageInheritance {
 
 }  // namespace
 
+FieldOptions FieldDerivation::derive_options(const FieldOptions& source_options) const {
+  FieldOptions options = source_options;
+  options.lifetime = Lifetime::kStep;
+  if (is_linear && options.prolongation == Prolongation::kLimited) options.prolongation = Prolongation::kQuadratic;
+  if (is_linear || role != Role::kValue) options.is_admissible = nullptr;
+  if (role == Role::kRate) {
+    options.halo_width = 0;
+    options.corner_ghosts = false;
+    options.wall = detail::reflect_by_default;
+  } else if (role == Role::kCorrection) {
+    options.wall = [wall = options.wall](WallGhost ghost) {
+      // A slope of 1 or -1 is exact.
+      const double value = std::exchange(ghost.mirror_value, kLinearizingFactor);
+      return std::clamp(wall(ghost) / kLinearizingFactor, -1.0, 1.0) * value;
+    };
+  }
+  return options;
+}
+
+void StageFields::add_derived_field(Field field, const FieldDerivation& derivation) {
+  if (derivation.role == FieldDerivation::Role::kValue) add_stage(field, derivation.source);
+  derivations_[field.index] = derivation;
+}
+
 void StageFields::add_stage(Field stage, Field state) {
-  if (stage == state) return;
-  std::vector<Field> origins = list_original_states(state);
+  const bool is_derived = derivations_.contains(stage.index);
   // An update that returns from a stage to its state makes that state no stage.
-  if (contains_handle(origins, stage)) return;
+  if (depends_on(state, stage) || (is_derived && states_.contains(stage.index))) return;
+  std::vector<Field> origins = list_original_states(state);
   if (origins.empty()) origins = {state};
+  if (contains_handle(origins, stage)) return;
   for (const Field origin : origins) add_handle(states_[stage.index], origin);
 }
 
@@ -210,25 +245,81 @@ std::vector<Field> StageFields::list_original_states(Field stage) const {
   return entry == states_.end() ? std::vector<Field>{} : entry->second;
 }
 
+std::vector<Field> StageFields::list_sources(Field field) const {
+  const auto entry = derivations_.find(field.index);
+  return entry == derivations_.end() ? list_original_states(field) : std::vector{entry->second.source};
+}
+
+bool StageFields::depends_on(Field field, Field source) const {
+  return field == source ||
+         std::ranges::any_of(list_sources(field), [&](Field other) { return depends_on(other, source); });
+}
+
 void StageFields::inherit_options(Program& program) const {
-  std::vector<Field> staged_states;
-  for (const auto& [index, states] : states_) std::ranges::copy(states, std::back_inserter(staged_states));
-  for (const auto& [index, states] : states_) {
-    StageInheritance inheritance(program, {index}, states);
-    inheritance.check_volume_weight();
-    inheritance.inherit_interpolation();
-    inheritance.inherit_wall();
-    for (int axis = 0; axis < program.topology.get_dimension_count(); ++axis)
-      inheritance.inherit_boundary_kernel(axis, staged_states);
+  std::vector<Field> completed_fields;
+  for (std::uint32_t index = 0; index < program.fields.size(); ++index)
+    inherit_field_options(program, {index}, completed_fields);
+}
+
+void StageFields::inherit_field_options(Program& program, Field field, std::vector<Field>& completed_fields) const {
+  const std::vector<Field> sources = list_sources(field);
+  if (sources.empty() || contains_handle(completed_fields, field)) return;
+  completed_fields.push_back(field);
+  for (const Field source : sources) inherit_field_options(program, source, completed_fields);
+  StageInheritance inheritance(program, field, list_original_states(field));
+  inheritance.check_volume_weight();
+  const int axis_count = program.topology.get_dimension_count();
+  if (const auto entry = derivations_.find(field.index); entry != derivations_.end()) {
+    const FieldDerivation& derivation = entry->second;
+    replace_options(program.topology, program.fields[field.index],
+                    derivation.derive_options(program.fields[derivation.source.index]));
+    for (int axis = 0; axis < axis_count && derivation.role == FieldDerivation::Role::kValue; ++axis)
+      copy_boundary_kernel(program, derivation.source, field, axis);
+    return;
   }
+  inheritance.inherit_interpolation();
+  inheritance.inherit_wall();
+  std::vector<Field> staged_states;
+  for (const auto& [index, states] : states_) {
+    if (!derivations_.contains(index)) std::ranges::copy(states, std::back_inserter(staged_states));
+  }
+  for (int axis = 0; axis < axis_count; ++axis) inheritance.inherit_boundary_kernel(axis, staged_states);
+}
+
+bool StageFields::transform_values(const Transform& transform, ConnectionValues crossing) const {
+  const Field field = crossing.field;
+  // The user's transform does not know a derived field.
+  if (const auto entry = derivations_.find(field.index); entry != derivations_.end()) {
+    crossing.field = entry->second.source;
+    if (entry->second.role != FieldDerivation::Role::kCorrection) return transform_values(transform, crossing);
+    scale_crossing_values(crossing, kLinearizingFactor);
+    const bool has_changed = transform_values(transform, crossing);
+    scale_crossing_values(crossing, 1 / kLinearizingFactor);
+    return has_changed;
+  }
+  if (try_transform(transform, crossing)) return true;
+  // A transform that ignores a stage field gets its values again, as those of the state.
+  const auto entry = states_.find(field.index);
+  if (entry == states_.end()) return false;
+  for (const Field state : entry->second) {
+    crossing.field = state;
+    if (!transform_values(transform, crossing)) continue;
+    if (entry->second.size() == 1) return true;
+    throw Error(
+        fmt::format("field number {} is a stage of several states, so it cannot inherit the connection's transform of "
+                    "field number {}; transform it too, or give each state its own stage field",
+                    field.index, state.index));
+  }
+  return false;
 }
 
 MeshOptions StageFields::redirect_transforms(MeshOptions options) const {
   for (Connection& connection : options.connections) {
     if (!connection.transform) continue;
     connection.transform = [this, transform = std::move(connection.transform)](const ConnectionValues& crossing) {
-      const auto entry = states_.find(crossing.field.index);
-      entry == states_.end() ? transform(crossing) : transform_stage(transform, crossing, entry->second);
+      const std::uint32_t index = crossing.field.index;
+      if (!states_.contains(index) && !derivations_.contains(index)) return transform(crossing);
+      transform_values(transform, crossing);
     };
   }
   return options;

@@ -5,7 +5,7 @@ namespace nudge::mesh {
 AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name, const AxisSum& sum)
     : CollectiveOperation(program, std::move(operation_name), sum.result, sum.source, sum.axes), sum_(sum) {
   add_operand(program, "the source", sum.source);
-  add_operand(program, "the weight", sum.weight);
+  add_operand(program, "the weight", sum.weight, sum.is_average ? kCoefficientRange : OperandRange{});
   const std::array<Operand, 3> operands{sum.source, sum.weight, sum.result.field};
   volume_weight_ = OperationWeight(program, name, sum.weighting, get_grid(), operands);
   const AxisSet axes = get_grid().axes;
@@ -27,6 +27,7 @@ AxisSumOperation::AxisSumOperation(Program& program, std::string operation_name,
 
 void AxisSumOperation::compile(Program& program) {
   interpolation_ = select_interpolation(program, true);
+  compile_operand_check(program);
   records_block_ = borrow_search_block();
   sum_task_ = program.add_task_type(name + ".sum", std::bind_front(&AxisSumOperation::sum_patch, this));
   answer_task_ = program.add_task_type(name + ".answer", std::bind_front(&AxisSumOperation::answer_sums, this));
@@ -34,6 +35,7 @@ void AxisSumOperation::compile(Program& program) {
 }
 
 void AxisSumOperation::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  declare_operand_check(stage, builder);
   declare_operands(stage, builder.add_task(sum_task_));
   if (get_batch_size() > 1) builder.writes(records_block_).writes(get_result_block());
   if (!ends_batch()) return;
@@ -60,7 +62,7 @@ void AxisSumOperation::sum_patch(const PatchStage& stage, TaskContext& task) con
   const MutableArray sources = view_dense(storage.data(), grid.extents);
   const MutableArray weights = view_dense(&storage[grid.count_cells()], grid.extents);
   load_operand(stage, task, "the source", sum_.source, sources);
-  load_operand(stage, task, "the weight", sum_.weight, weights, cell_measure, sum_.is_average);
+  load_operand(stage, task, "the weight", sum_.weight, weights, cell_measure);
   include_volume_weight(stage, weights);
 
   const std::size_t profile_size = count_elements(get_grid().get_profile_extents());

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "mesh/trial_failure.h"
 #include "mesh/vector_loops.h"
 
 namespace nudge::mesh {
@@ -113,8 +114,9 @@ void CollectiveOperation::check_component(const Program& program, std::string_vi
 }
 
 void CollectiveOperation::add_operand(const Program& program, std::string_view role, const Operand& operand,
-                                      std::optional<int> face_axis) {
+                                      const OperandRange& range, std::optional<int> face_axis) {
   if (!operand.get_factor) throw Error(fmt::format("{} of '{}' has an empty factor function", role, name));
+  checked_operands_.push_back({std::string(role), operand, range});
   if (!operand.values) return;
   check_component(program, role, *operand.values, face_axis);
   add_handle(accesses.read_fields, operand.values->field);
@@ -180,26 +182,63 @@ std::span<const double> CollectiveOperation::read_component(const PatchStage& st
   return {view.get_address({}, values.component), spec.owned_box.count_indices()};
 }
 
+std::string CollectiveOperation::describe_invalid_value(const Program& program, const CheckedOperand& checked,
+                                                        double value, std::size_t offset) const {
+  const std::optional<FieldComponent>& values = checked.operand.values;
+  const Index extents = values ? program.fields[values->field.index].owned_box.upper : grid_.extents;
+  return fmt::format("{} of '{}' is {:g} at index ({}, {}, {}), but must be finite{}", checked.role, name, value,
+                     offset % extents[0], offset / extents[0] % extents[1], offset / extents[0] / extents[1],
+                     checked.range.min_value == 0 ? " and at least 0" : "");
+}
+
 void CollectiveOperation::load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role,
-                                       const Operand& operand, const MutableArray& target, double scale,
-                                       bool is_nonnegative) const {
-  const double factor = scale * evaluate_factor(stage, task, operand);
-  const double min_value = is_nonnegative ? 0 : -kMaxOperandValue;
-  const auto is_valid = [&](double value) { return is_valid_operand(value, min_value); };
-  const auto create_error = [&](double value, const Index& cell) {
-    return Error(fmt::format("{} of '{}' is {:g} at index ({}), but must be finite{}", role, name, value / scale,
-                             fmt::join(cell, ", "), is_nonnegative ? " and at least 0" : ""));
-  };
-  const std::size_t count = count_elements(target.extents);
-  if (!operand.values) {
-    if (!is_valid(factor)) throw create_error(factor, {});
-    std::fill_n(target.origin, count, factor);
+                                       const Operand& operand, const MutableArray& target, double scale) const {
+  const double own_factor = evaluate_factor(stage, task, operand);
+  const double factor = scale * own_factor;
+  const CheckedOperand& checked = *std::ranges::find(checked_operands_, role, &CheckedOperand::role);
+  const double min_value = checked.range.min_value;
+  const std::span<double> results(target.origin, count_elements(target.extents));
+  const std::span<const double> values =
+      operand.values ? read_component(stage, task, *operand.values) : std::span<const double>();
+  if (!operand.values) std::ranges::fill(results, factor);
+  if (operand.values ? scale_operand(factor, values, min_value, target.origin) : is_valid_operand(factor, min_value))
     return;
+  for (std::size_t offset = 0; offset < results.size(); ++offset) {
+    if (is_valid_operand(results[offset], min_value)) continue;
+    // check_operands has recorded this value, unless only `scale` makes it invalid.
+    if (scope.trial_depth == 0 || is_valid_operand(own_factor * (operand.values ? values[offset] : 1), min_value)) {
+      throw Error(describe_invalid_value(stage.program, {checked.role, operand, checked.range}, results[offset] / scale,
+                                         offset));
+    }
+    results[offset] = scale * checked.range.replacement;
   }
-  if (scale_operand(factor, read_component(stage, task, *operand.values), min_value, target.origin)) return;
-  Box{{}, target.extents}.for_each_index([&](const Index& cell) {
-    if (!is_valid(target[cell])) throw create_error(target[cell], cell);
-  });
+}
+
+void CollectiveOperation::compile_operand_check(Program& program) {
+  if (scope.trial_depth == 0) return;
+  trial_block_ = reserve_iteration_control(program, scope.trial_depth);
+  check_task_ = program.add_task_type(name + ".check", std::bind_front(&CollectiveOperation::check_operands, this));
+}
+
+void CollectiveOperation::declare_operand_check(const PatchStage& stage, StageBuilder& builder) const {
+  if (scope.trial_depth == 0 || get_progress(stage).stage_index != 0) return;
+  declare_operands(stage, builder.add_task(check_task_).writes(trial_block_));
+}
+
+void CollectiveOperation::check_operands(const PatchStage& stage, TaskContext& task) const {
+  static constexpr std::array kUnitValue{1.0};
+  thread_local std::vector<double> products;
+  for (const CheckedOperand& checked : checked_operands_) {
+    const Operand& operand = checked.operand;
+    const std::span<const double> values = operand.values ? read_component(stage, task, *operand.values) : kUnitValue;
+    const double min_value = checked.range.min_value;
+    products.resize(values.size());
+    if (scale_operand(evaluate_factor(stage, task, operand), values, min_value, products.data())) continue;
+    const auto invalid =
+        std::ranges::find_if_not(products, [&](double value) { return is_valid_operand(value, min_value); });
+    return record_trial_failure(task, trial_block_,
+                                describe_invalid_value(stage.program, checked, *invalid, invalid - products.begin()));
+  }
 }
 
 MutableArray CollectiveOperation::open_result(const PatchStage& stage, TaskContext& task) const {

@@ -2,6 +2,7 @@
 // tree.
 #pragma once
 
+#include <limits>
 #include <string_view>
 
 #include "nudge/mesh_solvers.h"
@@ -15,6 +16,13 @@ struct WallCondition {
   double slope = 0;
   double offset = 0;
 };
+
+/// The valid values of an operand are finite and at least `min_value`.
+struct OperandRange {
+  double min_value = std::numeric_limits<double>::lowest();
+  double replacement = 0;  ///< For invalid values in a trial stage. It keeps the problem regular.
+};
+inline constexpr OperandRange kCoefficientRange{0, 1};
 
 class CollectiveOperation : public Operation {
  public:
@@ -30,9 +38,10 @@ class CollectiveOperation : public Operation {
 
   [[nodiscard]] const PatchGrid& get_grid() const { return grid_; }
   /// Sets `target`, which is dense and has the extents of the operand's field, to `scale` times `operand`. Throws Error
-  /// that names `role` if a value is not finite, or is negative although `is_nonnegative`.
+  /// that names `role` if a value is outside the OperandRange of that role. In an implicit step it replaces such
+  /// values.
   void load_operand(const PatchStage& stage, const TaskContext& task, std::string_view role, const Operand& operand,
-                    const MutableArray& target, double scale = 1, bool is_nonnegative = false) const;
+                    const MutableArray& target, double scale = 1) const;
   /// Probes the wall function of the result field beyond cell (p, q) of a side. Throws Error unless it is affine.
   [[nodiscard]] WallCondition get_wall_condition(const PatchStage& stage, const PatchGeometry& geometry, int axis,
                                                  bool is_upper, int p, int q) const;
@@ -63,7 +72,11 @@ class CollectiveOperation : public Operation {
 
   /// Checks `operand` and records the access. Its field may lie on the faces normal to `face_axis`.
   void add_operand(const Program& program, std::string_view role, const Operand& operand,
-                   std::optional<int> face_axis = std::nullopt);
+                   const OperandRange& range = {}, std::optional<int> face_axis = std::nullopt);
+  /// In an implicit step, these add a task that records invalid operands. It must be the first of the first stage.
+  /// See trial_failure.h.
+  void compile_operand_check(Program& program);
+  void declare_operand_check(const PatchStage& stage, StageBuilder& builder) const;
   /// For compile, since it depends on the other operations of `program`. If it returns kShared, it has joined a batch.
   [[nodiscard]] LevelInterpolation select_interpolation(const Program& program, bool supports_batches);
   /// Returns a block that is empty when the operation starts.
@@ -104,6 +117,16 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] MutableArray open_result(const PatchStage& stage, TaskContext& task) const;
 
  private:
+  struct CheckedOperand {
+    std::string role;
+    Operand operand;
+    OperandRange range;
+  };
+
+  void check_operands(const PatchStage& stage, TaskContext& task) const;
+  /// `offset` is the index of `value` in the dense array of `checked`.
+  [[nodiscard]] std::string describe_invalid_value(const Program& program, const CheckedOperand& checked, double value,
+                                                   std::size_t offset) const;
   /// All collective operations, in runs that could form a batch.
   [[nodiscard]] static std::vector<Batch> list_batches(const Program& program);
   /// True if `other` may be the same operation on another component, whose linear relations to this one must be kept.
@@ -119,6 +142,9 @@ class CollectiveOperation : public Operation {
   FieldComponent result_;
   std::optional<FieldComponent> source_;
   std::vector<FieldComponent> operands_;
+  std::vector<CheckedOperand> checked_operands_;
+  TaskType check_task_ = 0;
+  BlockId trial_block_ = 0;
   Batch batch_{this};
   PatchGrid grid_;
   const TreeDiscovery* discovery_;

@@ -31,9 +31,9 @@ EllipticOperation::EllipticOperation(Program& program, std::string operation_nam
   if (problem.is_spectral && get_grid().axes.count() != 2) throw_spectral_error();
   check_range(name, "max_cycle_count", problem.max_cycle_count, 1, kMaxStageCount - 4);
   add_operand(program, "the source", problem.source);
-  add_operand(program, "a", problem.a);
+  add_operand(program, "a", problem.a, kCoefficientRange);
   if (problem.wall_offset) add_operand(program, "wall_offset", *problem.wall_offset);
-  get_grid().for_each_axis([&](int axis) { add_operand(program, "b", get_b(axis), axis); });
+  get_grid().for_each_axis([&](int axis) { add_operand(program, "b", get_b(axis), kCoefficientRange, axis); });
   std::vector<Operand> operands{problem.solution.field, problem.source, problem.a};
   operands.insert(operands.end(), problem.b.begin(), problem.b.end());
   weight_ = OperationWeight(program, name, problem.weighting, get_grid(), operands);
@@ -101,13 +101,13 @@ void EllipticOperation::discretize_b(const PatchStage& stage, const TaskContext&
     const MutableArray& faces = conductances.faces[axis];
     if (is_b_on_cells(stage.program, axis)) {
       const MutableArray& half_cells = conductances.masses;
-      load_operand(stage, task, "b", get_b(axis), half_cells, 2 * scale, true);
+      load_operand(stage, task, "b", get_b(axis), half_cells, 2 * scale);
       const ScopedTrapMask trap_mask;
       return combine_cells_at_faces(
           half_cells, axis, faces, [](double, double lower, double upper) { return combine_in_series(lower, upper); },
           [](double, double half_cell) { return half_cell; });
     }
-    load_operand(stage, task, "b", get_b(axis), faces, scale, true);
+    load_operand(stage, task, "b", get_b(axis), faces, scale);
     for (const bool is_upper : {false, true}) {
       const auto side = faces.get_layer(axis, is_upper);
       side.for_each_element([&](int p, int q, int) { side(p, q) *= 2; });
@@ -190,7 +190,7 @@ SourceFactors EllipticOperation::discretize_operator(const PatchStage& stage, co
                                                      std::span<const WallSide> walls,
                                                      const Conductances& conductances) const {
   discretize_b(stage, task, conductances);
-  load_operand(stage, task, "a", problem_.a, conductances.masses, stage.get_geometry().get_cell_volume(), true);
+  load_operand(stage, task, "a", problem_.a, conductances.masses, stage.get_geometry().get_cell_volume());
   if (weight_.needs_check()) check_volume_weight(stage, task, conductances.masses);
   SourceFactors factors;
   if (weight_.is_applied()) {

@@ -10,6 +10,7 @@ void LineSolve<Base, Coupling>::compile(Program& program) {
   check_range(this->name, "the cell count of a patch along the axis", this->get_grid().extents[get_axis()], 2,
               std::numeric_limits<int>::max());
   scheme_ = {this->select_interpolation(program, true), kMinPivot};
+  this->compile_operand_check(program);
   equations_block_ = this->reserve_work_block(program);
   eliminate_task_ =
       program.add_task_type(this->name + ".eliminate", std::bind_front(&LineSolve::eliminate_cells, this));
@@ -23,6 +24,7 @@ void LineSolve<Base, Coupling>::compile(Program& program) {
 template <typename Base, OuterCoupling Coupling>
 void LineSolve<Base, Coupling>::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   const int tree_count = this->count_trees(stage);
+  this->declare_operand_check(stage, builder);
   this->declare_operands(stage, builder.add_task(eliminate_task_).writes(equations_block_));
   declare_contributions(stage, builder);
   if (!this->ends_batch()) {

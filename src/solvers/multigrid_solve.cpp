@@ -23,6 +23,7 @@ void MultigridSolve::compile(Program& program) {
   // Another number of blocks would change the ids of the stored gather trees of later solves.
   for (int unused = 0; unused < 2; ++unused) reserve_work_block(program);
   interpolation_ = select_interpolation(program, false);
+  compile_operand_check(program);
   compile_modes(program, interpolation_, blocks_.residual, status_block_);
   const auto add_task_type = [&](const char* suffix, auto method) {
     return program.add_task_type(name + suffix, [this, method](const PatchStage& stage, TaskContext& task) {
@@ -80,6 +81,7 @@ MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) 
 }
 
 void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  declare_operand_check(stage, builder);
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block());
     if (const std::optional<Field> field = find_replaced_correction(stage)) builder.writes(get_current_block(*field));

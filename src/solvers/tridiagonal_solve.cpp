@@ -19,7 +19,7 @@ TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name,
     : LineSolve(program, std::move(operation_name), problem.solution, problem.source, {&problem.axis, 1}),
       problem_(problem) {
   add_operand(program, "lower", problem.lower);
-  add_operand(program, "diagonal", problem.diagonal);
+  add_operand(program, "diagonal", problem.diagonal, {.replacement = 1e100});
   add_operand(program, "upper", problem.upper);
   add_operand(program, "the source", problem.source);
   weight_ = TridiagonalWeight(program, name, problem, get_grid());
