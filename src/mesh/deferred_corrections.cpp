@@ -3,6 +3,7 @@
 #include "mesh/flux_correction.h"
 #include "mesh/flux_update.h"
 #include "mesh/kernel_operation.h"
+#include "mesh/stage_correction.h"
 
 namespace nudge::mesh {
 namespace {
@@ -65,6 +66,31 @@ class FluxTerms {
   std::map<std::uint32_t, std::vector<FluxTerm>> terms_;  ///< By field index.
 };
 
+/// Groups the flux updates of a substep into Runge-Kutta methods.
+class StageTracker {
+ public:
+  /// Returns the first stage of the method of the flux update `kernel`, or null if it belongs to none.
+  const Operation* find_first_stage(const Operation& kernel) {
+    const FluxStage stage = find_flux_stage(kernel).value();
+    const Operation* first = nullptr;
+    for (const Field field : kernel.accesses.read_fields) {
+      const auto entry = first_stages_.find(field.index);
+      if (entry != first_stages_.end() && find_flux_stage(*entry->second).value().state == stage.state)
+        first = entry->second;
+    }
+    // Any other update has fluxes of different times on the two levels.
+    if (first == nullptr && stage.output != stage.state && !kernel.has_stage_exchange) first = &kernel;
+    first_stages_.erase(stage.output.index);
+    if (stage.output == stage.state)
+      std::erase_if(first_stages_, [&](const auto& entry) { return entry.second == first; });
+    if (first != nullptr && stage.output != stage.state) first_stages_[stage.output.index] = first;
+    return first;
+  }
+
+ private:
+  std::map<std::uint32_t, const Operation*> first_stages_;  ///< By the index of a stage field.
+};
+
 }  // namespace
 
 void defer_flux_corrections(const Program& program, OperationList& body) {
@@ -75,9 +101,13 @@ void defer_flux_corrections(const Program& program, OperationList& body) {
   if (end != body.end() && is_flux_update_correction(**end)) ++end;
   OperationList operations;
   FluxTerms terms(program);
+  StageTracker stages;
   for (auto& operation : std::span(body.begin(), end)) {
     if (is_flux_update_correction(*operation)) {
-      terms.apply_update(*operations.back());
+      const Operation& update = *operations.back();
+      terms.apply_update(update);
+      if (const Operation* first_update = stages.find_first_stage(update))
+        operations.push_back(std::make_unique<StageCorrection>(program, update, *first_update));
       continue;
     }
     if (dynamic_cast<const FluxCorrection*>(operation.get()) != nullptr) {

@@ -10,51 +10,9 @@
 namespace nudge::mesh {
 namespace {
 
-enum class FluxRole : std::uint8_t { kNone, kSender, kReceiver };
-
-[[gnu::always_inline]] inline FluxRole get_flux_role(const PatchStage& stage, const Link& link) {
-  if (!link.is_face()) return FluxRole::kNone;
-  if (link.is_finer()) return FluxRole::kReceiver;
-  if (link.is_coarser()) return FluxRole::kSender;
-  if (stage.program.topology.find_transform(stage.get_location(), link) == nullptr) return FluxRole::kNone;
-  return link.direction[link.get_face_axis()] > 0 ? FluxRole::kSender : FluxRole::kReceiver;
-}
-
 bool has_flux_role(const PatchStage& stage, FluxRole role) {
   return std::ranges::any_of(stage.get_links(), [&](const Link& link) { return get_flux_role(stage, link) == role; });
 }
-
-/// The faces that a patch shares with one neighbor, and the cells beside them.
-class LinkFaces {
- public:
-  LinkFaces(const PatchStage& stage, const Link& link, std::span<const FieldSpec> fluxes)
-      : axis(link.get_face_axis()),
-        is_upper(link.direction[axis] > 0),
-        box(get_ghost_box(stage.program.topology, fluxes[axis], link)) {}
-
-  [[nodiscard]] Index get_cell(const Index& face) const { return shift_index(face, axis, is_upper ? -1 : 0); }
-  [[nodiscard]] Box get_cells() const { return shift_box(box, get_cell({})); }
-
-  /// Changes `state` as if the fluxes had been larger by `excess`.
-  void add_fluxes(const FieldSpec& spec, const PatchGeometry& geometry, const OutputView& excess,
-                  const OutputView& state) const {
-    thread_local std::vector<double> storage;
-    const OutputView weights =
-        spec.volume_weight ? tabulate_volume_weights(spec, geometry, get_cells(), storage) : OutputView{};
-    box.for_each_index([&](const Index& face) {
-      const Index cell = get_cell(face);
-      const double weight = spec.volume_weight ? *weights.get_address(cell) : 1;
-      const double factor = (is_upper ? -1 : 1) / (geometry.cell_size[axis] * weight);
-      for (int component = 0; component < spec.component_count; ++component) {
-        *state.get_address(cell, component) += factor * *excess.get_address(face, component);
-      }
-    });
-  }
-
-  int axis;
-  bool is_upper;
-  Box box;
-};
 
 /// Takes the fluxes from face fields.
 class FieldFluxCorrection final : public FluxCorrection {
@@ -98,6 +56,46 @@ class FieldFluxCorrection final : public FluxCorrection {
 };
 
 }  // namespace
+
+LinkFaces::LinkFaces(const PatchStage& stage, const Link& link, std::span<const FieldSpec> fluxes)
+    : axis(link.get_face_axis()),
+      is_upper(link.direction[axis] > 0),
+      box(get_ghost_box(stage.program.topology, fluxes[axis], link)) {}
+
+void LinkFaces::add_fluxes(const FieldSpec& spec, const PatchGeometry& geometry, const OutputView& excess,
+                           const OutputView& state) const {
+  thread_local std::vector<double> storage;
+  const OutputView weights =
+      spec.volume_weight ? tabulate_volume_weights(spec, geometry, get_cells(), storage) : OutputView{};
+  box.for_each_index([&](const Index& face) {
+    const Index cell = get_cell(face);
+    const double weight = spec.volume_weight ? *weights.get_address(cell) : 1;
+    const double factor = (is_upper ? -1 : 1) / (geometry.cell_size[axis] * weight);
+    for (int component = 0; component < spec.component_count; ++component) {
+      *state.get_address(cell, component) += factor * *excess.get_address(face, component);
+    }
+  });
+}
+
+void send_link_fluxes(const PatchStage& stage, TaskContext& task, const Link& link, MessageTag tag,
+                      const FieldSpec& flux, const InputView& fluxes) {
+  const Box faces = get_sent_box(stage.program.topology, flux, link.get_reverse());
+  const MutableBytes message = task.send(link.id, tag, flux.count_values(faces) * sizeof(double));
+  (link.is_coarser() ? restrict_values : copy_values)(flux, fluxes, make_view(view_as<double>(message).data(), faces),
+                                                      faces);
+}
+
+InputView view_link_fluxes(const PatchStage& stage, const Link& link, const LinkFaces& faces, Field state,
+                           const FieldSpec& flux, ConstBytes message, std::vector<double>& storage) {
+  const InputView fluxes = make_view(view_as<double>(message).data(), faces.box);
+  const Connection* connection = stage.program.topology.find_transform(stage.get_location(), link);
+  if (connection == nullptr) return fluxes;
+  const OutputView copy = make_scratch_view(storage, flux, faces.box);
+  copy_values(flux, fluxes, copy, faces.box);
+  apply_transform(stage.program.topology, *connection, flux,
+                  {state, true, faces.is_upper, stage.get_geometry(), faces.box, copy});
+  return make_input_view(copy);
+}
 
 void SimulationBase::add_flux_correction(Field state, const std::vector<Field>& fluxes) {
   const FieldSpec& state_spec = program_->fields.at(state.index);
@@ -190,35 +188,24 @@ bool FluxCorrection::awaits_rejection(const PatchStage& stage, const Link& link)
 }
 
 void FluxCorrection::send_fluxes(const PatchStage& stage, TaskContext& task) const {
-  const Topology& topology = stage.program.topology;
   for (const Link& link : stage.get_links()) {
     if (get_flux_role(stage, link) != FluxRole::kSender) continue;
     const int axis = link.get_face_axis();
-    const FieldSpec& flux = fluxes_[axis];
-    const Box faces = get_sent_box(topology, flux, link.get_reverse());
-    const MutableBytes message =
-        task.send(link.id, get_channel(stage, 0).get_send_tag(link), flux.count_values(faces) * sizeof(double));
-    (link.is_coarser() ? restrict_values : copy_values)(flux, read_fluxes(stage, task, flux, link.direction[axis] > 0),
-                                                        make_view(view_as<double>(message).data(), faces), faces);
+    send_link_fluxes(stage, task, link, get_channel(stage, 0).get_send_tag(link), fluxes_[axis],
+                     read_fluxes(stage, task, fluxes_[axis], link.direction[axis] > 0));
   }
 }
 
 OutputView FluxCorrection::compute_excess(const PatchStage& stage, const TaskContext& task, const Link& link,
                                           std::vector<double>& storage) const {
-  const auto [axis, is_upper, faces] = LinkFaces(stage, link, fluxes_);
+  const LinkFaces link_faces(stage, link, fluxes_);
+  const auto [axis, is_upper, faces] = link_faces;
   const InputView coarse_flux = read_fluxes(stage, task, fluxes_[axis], is_upper);
   std::array<InputView, 2> fine_fluxes;
   for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
     const ConstBytes message = task.receive(link.id, get_channel(stage, substep).get_receive_tag(link));
-    fine_fluxes[substep] = make_view(view_as<double>(message).data(), faces);
-    if (const Connection* connection = stage.program.topology.find_transform(stage.get_location(), link)) {
-      thread_local std::array<std::vector<double>, 2> buffers;
-      const OutputView copy = make_scratch_view(buffers[substep], fluxes_[axis], faces);
-      copy_values(fluxes_[axis], fine_fluxes[substep], copy, faces);
-      apply_transform(stage.program.topology, *connection, fluxes_[axis],
-                      {state_, true, is_upper, stage.get_geometry(), faces, copy});
-      fine_fluxes[substep] = make_input_view(copy);
-    }
+    thread_local std::array<std::vector<double>, 2> buffers;
+    fine_fluxes[substep] = view_link_fluxes(stage, link, link_faces, state_, fluxes_[axis], message, buffers[substep]);
   }
   const OutputView excess = make_scratch_view(storage, fluxes_[axis], faces);
   for (int component = 0; component < fluxes_[axis].component_count; ++component) {

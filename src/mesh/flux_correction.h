@@ -16,6 +16,39 @@ namespace nudge::mesh {
 /// By 2 * axis + is_upper: the faces that the patch shares with another level, or over a connection with a transform.
 [[nodiscard]] std::bitset<6> find_corrected_faces(const PatchStage& stage);
 
+/// The faces that a patch shares with one neighbor, and the cells beside them.
+class LinkFaces {
+ public:
+  LinkFaces(const PatchStage& stage, const Link& link, std::span<const FieldSpec> fluxes);
+
+  [[nodiscard]] Index get_cell(const Index& face) const { return shift_index(face, axis, is_upper ? -1 : 0); }
+  [[nodiscard]] Box get_cells() const { return shift_box(box, get_cell({})); }
+  /// Changes `state` as if the fluxes had been larger by `excess`.
+  void add_fluxes(const FieldSpec& spec, const PatchGeometry& geometry, const OutputView& excess,
+                  const OutputView& state) const;
+
+  int axis;
+  bool is_upper;
+  Box box;
+};
+
+enum class FluxRole : std::uint8_t { kNone, kSender, kReceiver };
+
+[[nodiscard, gnu::always_inline]] inline FluxRole get_flux_role(const PatchStage& stage, const Link& link) {
+  if (!link.is_face()) return FluxRole::kNone;
+  if (link.is_finer()) return FluxRole::kReceiver;
+  if (link.is_coarser()) return FluxRole::kSender;
+  if (stage.program.topology.find_transform(stage.get_location(), link) == nullptr) return FluxRole::kNone;
+  return link.direction[link.get_face_axis()] > 0 ? FluxRole::kSender : FluxRole::kReceiver;
+}
+
+/// Sends `fluxes`, which are valid on the faces of `link`, at the resolution of the receiver.
+void send_link_fluxes(const PatchStage& stage, TaskContext& task, const Link& link, MessageTag tag,
+                      const FieldSpec& flux, const InputView& fluxes);
+/// Returns such a `message` in the frame of the patch, on `faces`. The view may refer to `storage`.
+[[nodiscard]] InputView view_link_fluxes(const PatchStage& stage, const Link& link, const LinkFaces& faces, Field state,
+                                         const FieldSpec& flux, ConstBytes message, std::vector<double>& storage);
+
 class FluxCorrection : public Operation {
  public:
   FluxCorrection(const Program& program, Field state);

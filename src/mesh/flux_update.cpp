@@ -71,34 +71,6 @@ void prefetch_in_loops(const Divergence& divergence, const Box& tile, const Tile
                             static_cast<std::ptrdiff_t>(size_bytes / face_count + 1)};
 }
 
-/// The layout of the block that holds the time-integrated fluxes through the corrected faces of a patch.
-class BoundaryFluxLayout {
- public:
-  BoundaryFluxLayout(const PatchStage& stage, std::span<const FieldSpec> fluxes)
-      : fluxes_(fluxes), is_corrected_(find_corrected_faces(stage)) {}
-
-  /// Empty unless `face`, which is 2 * axis + is_upper, is corrected.
-  [[nodiscard]] Box get_face_box(int face) const {
-    if (!is_corrected_[face]) return {};
-    const Box& box = fluxes_[face / 2].owned_box;
-    return get_layer(box, face / 2, face % 2 * (box.upper[face / 2] - 1));
-  }
-  /// Of the faces before `end_face`.
-  [[nodiscard]] std::size_t count_values(int end_face = 6) const {
-    std::size_t value_count = 0;
-    for (int face = 0; face < end_face; ++face) value_count += fluxes_[0].count_values(get_face_box(face));
-    return value_count;
-  }
-  template <typename Byte>
-  [[nodiscard]] auto view_face(std::span<Byte> block, int face) const {
-    return make_view(&view_as<double>(block)[count_values(face)], get_face_box(face));
-  }
-
- private:
-  std::span<const FieldSpec> fluxes_;
-  std::bitset<6> is_corrected_;
-};
-
 class FluxUpdate final : public KernelOperation {
  public:
   FluxUpdate(const Program& program, std::string kernel_name, Field state, TimestepSource dt,
@@ -149,8 +121,8 @@ class FluxUpdate final : public KernelOperation {
   [[nodiscard]] std::optional<Index> get_tile_shape() const override { return tile_shape_; }
 
   void declare_boundary_accesses(const PatchStage& stage, StageBuilder& builder) const override {
-    const std::size_t value_count = get_boundary_layout(stage).count_values();
-    if (value_count > 0) builder.creates(boundary_fluxes_, value_count * sizeof(double));
+    const BoundaryFluxLayout layout = get_boundary_layout(stage);
+    if (layout.count_values() > 0) builder.creates(boundary_fluxes_, layout.get_size_bytes());
   }
 
   [[nodiscard]] double get_step_length(const Region& region) const {
@@ -280,7 +252,9 @@ class FluxUpdate final : public KernelOperation {
       const int axis = face / 2;
       const Box faces = intersect_boxes(layout.get_face_box(face), get_tile_faces(tile, axis));
       if (faces.is_empty()) continue;
-      const OutputView saved = layout.view_face(task.write_block(boundary_fluxes_), face);
+      const MutableBytes block = task.write_block(boundary_fluxes_);
+      view_as<double>(block).back() = factor;
+      const OutputView saved = layout.view_face(block, face);
       for (int component = 0; component < fluxes_[axis].component_count; ++component) {
         faces.for_each_index([&](const Index& index) {
           *saved.get_address(index, component) = factor * *fluxes[axis].get_address(index, component);
@@ -337,6 +311,10 @@ class FluxUpdateCorrection final : public FluxCorrection {
 std::optional<FluxStage> find_flux_stage(const Operation& operation) {
   const auto* update = dynamic_cast<const FluxUpdate*>(&operation);
   return update == nullptr ? std::nullopt : std::optional(update->get_flux_stage());
+}
+
+BlockId get_boundary_flux_block(const Operation& update) {
+  return dynamic_cast<const FluxUpdate&>(update).get_boundary_fluxes();
 }
 
 bool is_flux_update_correction(const Operation& operation) {

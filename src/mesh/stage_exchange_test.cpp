@@ -115,6 +115,29 @@ TEST(StageExchange, KeepsTheSecondOrderOfRungeKuttaMethods) {
   }
 }
 
+TEST(StageExchange, IsOfSecondOrderInDtOnOneMesh) {
+  // 1 stands for the midpoint method.
+  for (const int stage_count : {1, 2, 3}) {
+    const auto compute_values = [&](int step_count) {
+      StagedProgram program(4);
+      const double dt = 0.1 / step_count;
+      program.simulation.add_subcycle([&] {
+        if (stage_count > 1) return program.add_runge_kutta_stages(stage_count, dt);
+        program.add_advection(program.state, program.state, dt / 2, {.output = program.stage});
+        program.add_advection(program.state, program.stage, dt);
+      });
+      return list_field_values(run_simulation(program.simulation, 2 + step_count).back(), program.state);
+    };
+    const std::array results{compute_values(40), compute_values(80), compute_values(160)};
+    std::array<double, 2> differences{};
+    for (const std::size_t run : {0, 1}) {
+      for (std::size_t index = 0; index < results[0].size(); ++index)
+        differences[run] = std::max(differences[run], std::abs(results[run][index] - results[run + 1][index]));
+    }
+    EXPECT_GT(differences[0] / differences[1], 3.7) << stage_count;
+  }
+}
+
 TEST(StageExchange, ConservesAStateWithSourcesBetweenItsStages) {
   StagedProgram program(4);
   program.simulation.add_subcycle([&] {
