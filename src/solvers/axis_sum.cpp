@@ -109,7 +109,7 @@ void AxisSumOperation::answer_sums(const PatchStage& stage, TaskContext& task) c
   const std::vector<GatheredRecord> records = get_tree(stage).receive_records(task);
   const std::size_t batch_size = get_batch_size();
   std::vector batch(batch_size, ProfileTiles(stage.program.topology, get_grid().axes, get_grid().get_profile_extents(),
-                                             interpolation_));
+                                             resolve_interpolation(stage, interpolation_)));
   std::vector<const ProfileTile*> patch_tiles;
   for (const GatheredRecord& record : records) {
     ArrayUnpacker arrays(record.bytes);

@@ -97,6 +97,7 @@ CollectiveOperation::CollectiveOperation(Program& program, std::string operation
   check_component(program, "the result", result, std::nullopt);
   accesses.written_fields = {result.field};
   discovery_ = &program.add_operation<TreeDiscovery>(grid_.axes);
+  if (can_have_levels(program)) own_survey_ = &program.add_operation<ComponentSurvey>();
 }
 
 void CollectiveOperation::check_component(const Program& program, std::string_view role, FieldComponent values,
@@ -138,11 +139,15 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
   PatchEditor& patch = outcome.get_patch();
   if (state.empty()) {
     state = discovery_->get_neighbors(stage, patch, merges_records());
-    state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{}));
+    const ComponentRelation relation = survey_ ? survey_->get_relation(patch) : ComponentRelation::kGeneral;
+    const bool is_unrelated = relation <= (is_limiter_affine() ? ComponentRelation::kOffset : ComponentRelation::kNone);
+    state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{.is_unrelated = is_unrelated}));
     return index;
   }
   if (const std::optional<std::uint64_t> parameter = plan_next_stage(stage, patch)) {
-    state.front() = std::bit_cast<std::uint64_t>(Progress{get_progress(stage).stage_index + 1U, *parameter});
+    const Progress progress = get_progress(stage);
+    state.front() =
+        std::bit_cast<std::uint64_t>(Progress{progress.stage_index + 1U, progress.is_unrelated, *parameter});
     return index;
   }
   if (ends_batch()) clear_work_blocks(patch);

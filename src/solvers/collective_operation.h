@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "nudge/mesh_solvers.h"
+#include "solvers/component_survey.h"
 #include "solvers/level_interpolation.h"
 #include "solvers/tree_discovery.h"
 
@@ -54,8 +55,9 @@ class CollectiveOperation : public Operation {
  protected:
   /// The part of the operation's state that its stages are built from.
   struct Progress {
-    std::uint64_t stage_index : 16 = 0;
-    std::uint64_t parameter : 48 = 0;  ///< From the previous stage's plan_next_stage.
+    std::uint64_t stage_index : kMaxLevel = 0;
+    std::uint64_t is_unrelated : 16 - kMaxLevel = 0;  ///< The survey has found no relation that needs a common limiter.
+    std::uint64_t parameter : 48 = 0;                 ///< From the previous stage's plan_next_stage.
   };
   static constexpr int kMaxStageCount = 1 << kMaxLevel;
   /// Operations of one type on related components, whose results nothing uses before the last of them has run. Each
@@ -78,7 +80,14 @@ class CollectiveOperation : public Operation {
   void compile_operand_check(Program& program);
   void declare_operand_check(const PatchStage& stage, StageBuilder& builder) const;
   /// For compile, since it depends on the other operations of `program`. If it returns kShared, it has joined a batch.
-  [[nodiscard]] LevelInterpolation select_interpolation(const Program& program, bool supports_batches);
+  [[nodiscard]] LevelInterpolation select_interpolation(Program& program, bool supports_batches);
+  /// What replaces that `interpolation` in this execution.
+  [[nodiscard]] static LevelInterpolation resolve_interpolation(const PatchStage& stage,
+                                                                LevelInterpolation interpolation) {
+    return get_progress(stage).is_unrelated ? LevelInterpolation::kLimited : interpolation;
+  }
+  /// True if its limiter keeps a relation such as u + v = 1.
+  [[nodiscard]] virtual bool is_limiter_affine() const { return false; }
   /// Returns a block that is empty when the operation starts.
   BlockId reserve_work_block(Program& program);
   /// Like reserve_work_block, but adds no block, which would change the ids of the stored gather trees.
@@ -127,6 +136,15 @@ class CollectiveOperation : public Operation {
   /// `offset` is the index of `value` in the dense array of `checked`.
   [[nodiscard]] std::string describe_invalid_value(const Program& program, const CheckedOperand& checked, double value,
                                                    std::size_t offset) const;
+  /// The interpolation that keeps any relation to the results of other operations.
+  [[nodiscard]] LevelInterpolation select_related_interpolation(const Program& program, bool supports_batches);
+  /// The field of several components from which a kernel fills this operation's source, and to which one returns its
+  /// result.
+  [[nodiscard]] std::optional<Field> find_copied_field(const Program& program) const;
+  /// True if `other` applies the same equations to a copy from the same field.
+  [[nodiscard]] bool is_copy_of_sibling(const Program& program, const CollectiveOperation& other) const;
+  /// Finds or activates the survey of `field`, unless no operation sees all its components at the same stage.
+  void select_survey(Program& program, Field field);
   /// All collective operations, in runs that could form a batch.
   [[nodiscard]] static std::vector<Batch> list_batches(const Program& program);
   /// True if `other` may be the same operation on another component, whose linear relations to this one must be kept.
@@ -148,6 +166,9 @@ class CollectiveOperation : public Operation {
   Batch batch_{this};
   PatchGrid grid_;
   const TreeDiscovery* discovery_;
+  ComponentSurvey* own_survey_ = nullptr;  ///< Null on a mesh of one level.
+  std::optional<Field> surveyed_field_;
+  const ComponentSurvey* survey_ = nullptr;
   std::vector<BlockId> work_blocks_;
 };
 

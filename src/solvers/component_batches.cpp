@@ -3,6 +3,7 @@
 #include <set>
 #include <typeinfo>
 
+#include "mesh/flux_update.h"
 #include "mesh/kernel_operation.h"
 #include "solvers/collective_operation.h"
 
@@ -24,7 +25,42 @@ bool can_defer_result(const Program& program, const std::set<int>& jump_targets,
   return !jump_targets.contains(end_index);
 }
 
+/// The last writer of `field` before `operation` if `direction` is -1, or its first reader after it if that is 1, apart
+/// from solves and sums. Null unless that is a kernel that does not read the field's ghost cells.
+const Operation* find_copy_kernel(const Program& program, const Operation& operation, int direction, Field field) {
+  for (int index = operation.index + direction; index >= 0 && index < program.count_operations(); index += direction) {
+    const Operation& other = *program.operations[index];
+    const Accesses& accesses = other.accesses;
+    if (!contains_handle(direction < 0 ? accesses.written_fields : accesses.read_fields, field) ||
+        dynamic_cast<const CollectiveOperation*>(&other) != nullptr) {
+      continue;
+    }
+    const bool is_local = dynamic_cast<const KernelOperation*>(&other) != nullptr && !find_flux_stage(other) &&
+                          !contains_handle(accesses.halo_fields, field);
+    return is_local ? &other : nullptr;
+  }
+  return nullptr;
+}
+
+/// Separate limiters keep the relations between fewer components.
+constexpr int kMinCopiedComponentCount = 3;
+
 }  // namespace
+
+std::optional<Field> CollectiveOperation::find_copied_field(const Program& program) const {
+  const auto count_components = [&](Field field) { return program.fields[field.index].component_count; };
+  if (!source_ || count_components(source_->field) > 1 || count_components(result_.field) > 1) return std::nullopt;
+  const Operation* load = find_copy_kernel(program, *this, -1, source_->field);
+  const Operation* store = find_copy_kernel(program, *this, 1, result_.field);
+  if (load == nullptr || store == nullptr) return std::nullopt;
+  for (const Field field : store->accesses.written_fields) {
+    if (count_components(field) >= kMinCopiedComponentCount && contains_handle(load->accesses.read_fields, field) &&
+        !program.fields[field.index].limits_components_separately) {
+      return field;
+    }
+  }
+  return std::nullopt;
+}
 
 bool CollectiveOperation::is_related_to(const Program& program, const CollectiveOperation& other) const {
   if (typeid(other) != typeid(*this) || other.grid_.axes != grid_.axes ||
@@ -87,7 +123,66 @@ std::vector<CollectiveOperation::Batch> CollectiveOperation::list_batches(const 
   return batches;
 }
 
-LevelInterpolation CollectiveOperation::select_interpolation(const Program& program, bool supports_batches) {
+void CollectiveOperation::select_survey(Program& program, Field field) {
+  surveyed_field_ = field;
+  bool has_earlier_writer = program.fields[field.index].lifetime != Lifetime::kPersistent;
+  bool is_written = !has_earlier_writer;
+  for (const auto& operation : std::span(program.operations).first(index)) {
+    const auto* earlier = dynamic_cast<const CollectiveOperation*>(operation.get());
+    if (earlier != nullptr && earlier->surveyed_field_ == field) {
+      survey_ = earlier->survey_;
+      return;
+    }
+    if (contains_handle(operation->accesses.written_fields, field)) is_written = has_earlier_writer = true;
+  }
+  if (!is_written) return;
+  // A writer between the components may have a counterpart before the first, which has advanced that one alone.
+  const Operation* store = field == result_.field ? nullptr : find_copy_kernel(program, *this, 1, result_.field);
+  for (const auto& operation : std::span(program.operations).subspan(index + 1)) {
+    const auto* later = dynamic_cast<const CollectiveOperation*>(operation.get());
+    if (later != nullptr && (is_related_to(program, *later) || is_copy_of_sibling(program, *later))) break;
+    if (later == nullptr && operation.get() != store && has_earlier_writer &&
+        contains_handle(operation->accesses.written_fields, field)) {
+      return;
+    }
+  }
+  own_survey_->select_field(program, field);
+  survey_ = own_survey_;
+}
+
+bool CollectiveOperation::is_copy_of_sibling(const Program& program, const CollectiveOperation& other) const {
+  const std::optional<Field> field = find_copied_field(program);
+  return field && &other != this && typeid(other) == typeid(*this) && other.grid_.axes == grid_.axes &&
+         other.find_copied_field(program) == field && shares_coefficients_with(program, other);
+}
+
+LevelInterpolation CollectiveOperation::select_interpolation(Program& program, bool supports_batches) {
+  const LevelInterpolation interpolation = select_related_interpolation(program, supports_batches);
+  if (interpolation == LevelInterpolation::kLinear || !can_have_levels(program)) return interpolation;
+  if (interpolation == LevelInterpolation::kLimited) {
+    const auto sibling_count = std::ranges::count_if(program.operations, [&](const auto& operation) {
+      const auto* other = dynamic_cast<const CollectiveOperation*>(operation.get());
+      return other != nullptr && is_copy_of_sibling(program, *other);
+    });
+    if (sibling_count + 1 < kMinCopiedComponentCount) return interpolation;
+    select_survey(program, find_copied_field(program).value());
+    return survey_ != nullptr ? LevelInterpolation::kConstant : interpolation;
+  }
+  const FieldSpec& spec = program.fields[result_.field.index];
+  const bool has_source_components = source_ && program.fields[source_->field.index].component_count > 1;
+  const Field field = has_source_components ? source_->field : result_.field;
+  // The ranges of another field say nothing about the is_admissible of the result.
+  if (spec.is_admissible && field != result_.field) return interpolation;
+  if (spec.component_count == 2 && field == result_.field && !spec.is_admissible && is_limiter_affine())
+    return LevelInterpolation::kLimited;
+  // The result's former values show the relations only if the source follows from them.
+  const Operation* load = source_ ? find_copy_kernel(program, *this, -1, source_->field) : nullptr;
+  if (has_source_components || (load != nullptr && contains_handle(load->accesses.read_fields, field)))
+    select_survey(program, field);
+  return interpolation;
+}
+
+LevelInterpolation CollectiveOperation::select_related_interpolation(const Program& program, bool supports_batches) {
   const FieldSpec& spec = program.fields[result_.field.index];
   if (spec.prolongation == Prolongation::kQuadratic && !spec.is_admissible) return LevelInterpolation::kLinear;
   if (!can_have_levels(program)) return LevelInterpolation::kLimited;

@@ -124,8 +124,9 @@ void LineSolve<Base, Coupling>::solve_ends(const PatchStage& stage, TaskContext&
   const Box slice = get_slice(stage, index);
   const PatchGrid grid{{slice.get_extent(0), slice.get_extent(1), slice.get_extent(2)}, this->get_grid().axes};
   const std::vector<GatheredRecord> records = tree.receive_records(task);
+  const LineScheme scheme{this->resolve_interpolation(stage, scheme_.interpolation), scheme_.min_relative_pivot};
   tree.send_replies(task, records, {},
-                    solve_line_batch(list_member_names(), stage.program.topology, grid, Coupling, records, scheme_));
+                    solve_line_batch(list_member_names(), stage.program.topology, grid, Coupling, records, scheme));
 }
 
 template <typename Base, OuterCoupling Coupling>

@@ -23,6 +23,7 @@ class LineSolve : public Base {
   [[nodiscard]] int get_axis() const { return std::countr_zero(this->get_grid().axes.to_ulong()); }
 
  private:
+  [[nodiscard]] bool is_limiter_affine() const override { return true; }
   /// The row sums of an elliptic solve are exact.
   static constexpr double kMinPivot = Coupling == OuterCoupling::kToGhost ? kMinRelativePivot : 0;
 

@@ -82,7 +82,8 @@ class MultigridSolve final : public FourierSolve {
   [[nodiscard]] CycleStatus get_status(const PatchStage& stage) const;
   [[nodiscard]] PatchGrid get_stage_grid(const PatchStage& stage) const {
     return {get_grid().extents, get_grid().axes,
-            interpolation_ != LevelInterpolation::kConstant && !get_status(stage).omits_interpolation};
+            resolve_interpolation(stage, interpolation_) != LevelInterpolation::kConstant &&
+                !get_status(stage).omits_interpolation};
   }
   std::optional<std::uint64_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const override;
 
