@@ -148,6 +148,8 @@ TEST(TridiagonalSolve, RefusesTheConstantsOfADerivativeOnlyAlongARefinedAxis) {
                           problem = {problem.solution, 0, 1.0, -2.0, 1.0, {f, 0, 0.01}};
                         }),
               is_refusal);
+  EXPECT_THAT(get_error(0, [](auto& problem, Field) { problem.lower = problem.upper = 0.1; }), is_refusal);
+  EXPECT_EQ(get_error(0, [](auto& problem, Field) { problem.lower = problem.upper = 0.6; }), "");
   EXPECT_EQ(get_error(1, [](auto&, Field) {}), "");
   EXPECT_EQ(get_error(0, [](auto& problem, Field) { problem.is_independent_of_cell_size = true; }), "");
   EXPECT_EQ(get_error(0, [](auto& problem, Field) { problem.lower = problem.upper = 0.0; }), "");

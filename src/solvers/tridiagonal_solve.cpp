@@ -13,6 +13,15 @@ double compute_row_sum(double lower, double diagonal, double upper) {
   return (partial_sum + upper) + (lower - (partial_sum - diagonal));
 }
 
+/// For three numbers of one sign. Diffusion lowers the ratio of a mass matrix below 1/4, so of such ratios only those
+/// of the common compact schemes count.
+bool is_compact_scheme(double lower, double diagonal, double upper) {
+  constexpr std::array kRatios{1.0 / 22, 1.0 / 10, 9.0 / 62, 1.0 / 6, 2.0 / 11, 1.0 / 4};
+  const double ratio = 0.5 * (lower + upper) / diagonal;
+  return (ratio >= 0.25 && ratio <= 0.5) ||
+         std::ranges::any_of(kRatios, [&](double known) { return std::abs(ratio - known) < 1e-12; });
+}
+
 }  // namespace
 
 TridiagonalSolve::TridiagonalSolve(Program& program, std::string operation_name, const TridiagonalProblem& problem)
@@ -99,7 +108,7 @@ void TridiagonalSolve::check_constants(const PatchStage& stage, const TaskContex
   const bool is_constant = !problem_.lower.values && !problem_.diagonal.values && !problem_.upper.values;
   // A weighted mean, as in a compact scheme or a spline, approximates no derivative.
   if (is_constant && std::copysign(1.0, diagonal) * lower >= 0 && std::copysign(1.0, diagonal) * upper >= 0 &&
-      std::abs(lower + upper) <= std::abs(diagonal)) {
+      is_compact_scheme(lower, diagonal, upper)) {
     return;
   }
   // Equations that were divided by their off-diagonals have the cell size in their other terms, if those are fields.
