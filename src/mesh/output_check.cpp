@@ -57,6 +57,16 @@ NUDGE_VECTOR_LOOPS std::size_t count_markers(std::span<const std::uint64_t> valu
   return marker_count;
 }
 
+/// A former value of -0 is no change.
+NUDGE_VECTOR_LOOPS std::size_t count_new_zeros(std::span<const std::uint64_t> values,
+                                               const std::uint64_t* former_values) {
+  if (count_markers(values, 0) == 0) return 0;
+  std::size_t zero_count = 0;
+  for (std::size_t index = 0; index < values.size(); ++index)
+    zero_count += int{values[index] == 0} & int{former_values[index] << 1U != 0};
+  return zero_count;
+}
+
 /// Replaces `former_marker` by `marker`, and all other values by 0.
 NUDGE_VECTOR_LOOPS void replace_markers(std::span<std::uint64_t> values, std::uint64_t former_marker,
                                         std::uint64_t marker) {
@@ -236,6 +246,31 @@ WriteRequirement find_write_requirement(const Program& program, const Operation&
     return WriteRequirement::kEveryValue;
   }
   return spec.face_axis ? WriteRequirement::kWholeComponents : WriteRequirement::kEveryComponent;
+}
+
+bool has_new_zeros(const PatchStage& stage, const TaskContext& task, const RegionShape& shape,
+                   std::span<const MutableBytes> outputs) {
+  const Accesses& accesses = stage.get_operation().accesses;
+  bool has_zero = false;
+  for (std::size_t slot = 0; slot < outputs.size() && !has_zero; ++slot) {
+    const Field field = accesses.written_fields[slot];
+    if (!contains_handle(accesses.read_fields, field) || contains_handle(accesses.halo_fields, field)) continue;
+    const auto values = view_as<std::uint64_t>(ConstBytes(outputs[slot]));
+    const auto former_values = view_as<std::uint64_t>(task.read_block(get_current_block(field)));
+    const auto scan_values = [&](const Index& /*first*/, std::size_t offset, std::size_t size) {
+      has_zero = has_zero || count_new_zeros(values.subspan(offset, size), &former_values[offset]) > 0;
+    };
+    const FieldSpec& spec = stage.program.fields[field.index];
+    if (former_values.empty()) continue;
+    if (shape.interior_box.is_empty() && shape.task_index == 0) {
+      scan_values({}, 0, values.size());
+      continue;
+    }
+    // Other tasks may be writing the values outside the boxes.
+    const CheckedOutput output{&spec, spec.owned_box, list_shape_boxes(spec, shape)};
+    for (int component = 0; component < spec.component_count; ++component) output.for_each_row(component, scan_values);
+  }
+  return has_zero;
 }
 
 void check_written_cells(const PatchStage& stage, const RegionShape& shape, std::span<const MutableBytes> outputs,

@@ -39,6 +39,10 @@ enum class WriteRequirement : std::uint8_t {
 /// be speculative while an OutputAccessObserver is active.
 using OutputWriter = std::function<void(std::span<const MutableBytes> outputs)>;
 
+/// True if the current kernel has turned a value into 0 in a field that it updates in place without ghost cells. Such a
+/// kernel may have skipped the cells that do not change.
+[[nodiscard]] bool has_new_zeros(const PatchStage& stage, const TaskContext& task, const RegionShape& shape,
+                                 std::span<const MutableBytes> outputs);
 /// Throws Error for a value of `shape` that the current kernel must write but does not. In check mode, also for a value
 /// outside `shape` that it writes. `outputs` are its results, and `requirements` has one element for each.
 /// `face_loop_axes` are those for which it has called for_each_face.

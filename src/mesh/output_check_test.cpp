@@ -68,6 +68,22 @@ TEST_F(OutputCheck, CoversTheFirstExecutionOnEachLevel) {
   EXPECT_THAT(get_error(), testing::AllOf(HasSubstr("step 3"), HasSubstr(kSkippedCellError)));
 }
 
+TEST_F(OutputCheck, CoversALaterOmissionInAnUpdateInPlace) {
+  add_writer(state, [this](Region& region, const OutputView& output, const Index& cell) {
+    const double value = region.read(state)(cell);
+    if (value < 2 || cell != Index{3, 4, 0}) output(cell) = value + 1;
+  }).reads_local(state);
+  EXPECT_THAT(get_error(), testing::AllOf(HasSubstr("step 3"), HasSubstr(kSkippedCellError)));
+}
+
+TEST_F(OutputCheck, AcceptsAZeroThatAnUpdateInPlaceAssigns) {
+  add_writer(state, [this](Region& region, const OutputView& output,
+                           const Index& cell) { output(cell) = 1 - region.read(state)(cell); })
+      .reads_local(state)
+      .set_interior_task_count(2);
+  EXPECT_EQ(get_error(), "");
+}
+
 TEST_F(OutputCheck, CoversInteriorTasks) {
   add_writer(state,
              [](Region& region, const OutputView& output, const Index& cell) {
