@@ -9,12 +9,10 @@ namespace nudge::mesh {
 namespace {
 
 /// True if a patch with `change` copies the faces of its neighbor at `link`.
-bool copies_faces(const Link& link, Refinement change, Refinement neighbor_change, bool has_transform) {
+bool copies_faces(const Link& link, Refinement change, Refinement neighbor_change) {
   if (change == Refinement::kCoarsen) return link.is_coarser() && neighbor_change == Refinement::kKeep;
   if (change != Refinement::kRefine || link.is_coarser()) return false;
-  // Beyond a transform, each patch has the face in its own frame.
-  return link.is_finer() ||
-         (neighbor_change == Refinement::kRefine && link.direction[link.get_face_axis()] < 0 && !has_transform);
+  return link.is_finer() || (neighbor_change == Refinement::kRefine && link.direction[link.get_face_axis()] < 0);
 }
 
 /// The patch's own faces that its neighbor at `link` touches.
@@ -90,9 +88,8 @@ LinkSet ShareFacesOperation::select_sharing_links(const PatchStage& stage, const
     const Refinement neighbor_change = plan.link_changes[&link - stage.get_links().data()];
     // The initializer sets the children of a setup step.
     if (stage.is_setup_step() && (is_receiver ? plan.change : neighbor_change) == Refinement::kRefine) return false;
-    const bool has_transform = stage.program.topology.find_transform(stage.get_location(), link) != nullptr;
-    return is_receiver ? copies_faces(link, plan.change, neighbor_change, has_transform)
-                       : copies_faces(link.get_reverse(), neighbor_change, plan.change, has_transform);
+    return is_receiver ? copies_faces(link, plan.change, neighbor_change)
+                       : copies_faces(link.get_reverse(), neighbor_change, plan.change);
   });
 }
 

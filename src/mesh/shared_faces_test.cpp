@@ -183,5 +183,36 @@ TEST(SharedFaces, KeepTheirBoundsAcrossATwistShift) {
   }
 }
 
+TEST(SharedFaces, AreEqualAcrossATwistShiftIfBothPatchesRefine) {
+  Simulation<3> simulation({.root_patches = {2, 3, 1},
+                            .max_level = 1,
+                            .patch_shape = {4, 4, 2},
+                            .refined_axes = {true, true, false},
+                            .connections = {{.axis = 0,
+                                             .from = {{1, 0, 0}, {2, 3, 1}},
+                                             .twist_shift = TwistShift{2, [](const Point&) { return 0.0; }}}}});
+  const Field field = simulation.add_field("b", {.face_axis = 0});
+  const auto set_faces = [=](Region& region) {
+    region.for_each_face(0, [&](const Index& face) {
+      region.write(field)(face) = std::sin(6.28 * region.get_geometry().get_cell_center(face)[1]);
+    });
+  };
+  simulation.set_initializer(set_faces);
+  simulation.add_kernel("set_faces", set_faces).writes(field);
+  simulation.set_refinement_criterion([](const Region& region) {
+    return region.get_geometry().position == Index{} || region.get_step().value > 1 ? Refinement::kRefine
+                                                                                    : Refinement::kKeep;
+  });
+  std::array<std::map<int, std::vector<double>>, 2> sides;
+  for (const StepSnapshot step = run_simulation(simulation, 2).back(); const PatchSnapshot& patch : step.patches) {
+    const auto [column, row, layer] = patch.get_location().position;
+    if (column != 0 && column != 3) continue;
+    for (std::size_t face = column == 0 ? 0 : 4; face < patch.get_values(field).size(); face += 5)
+      sides[column / 3][row].push_back(patch.get_values(field)[face]);
+  }
+  EXPECT_EQ(sides[0].size(), 6);
+  EXPECT_EQ(sides[0], sides[1]);
+}
+
 }  // namespace
 }  // namespace nudge::mesh
