@@ -123,7 +123,10 @@ TEST(DerivedFields, MakeAnImplicitStepAgreeWithExplicitUpdatesOfItsState) {
                                                      .relative_tolerance = 1e-6,
                                                      .absolute_tolerance = {1e-6},
                                                      .duration = create_constant(kDuration)});
-    EXPECT_THAT(program.compute_result(), testing::Pointwise(testing::DoubleNear(5e-4), reference.compute_result()))
+    // The limiter of an implicit rate ignores small differences.
+    const double tolerance = program.has_feature("quadratic") || program.has_feature("constant") ? 5e-4 : 3e-3;
+    EXPECT_THAT(program.compute_result(),
+                testing::Pointwise(testing::DoubleNear(tolerance), reference.compute_result()))
         << seed;
   }
 }
@@ -153,6 +156,23 @@ TEST(DerivedFields, KeepAJumpAlongAFaceBetweenLevelsWithinItsRange) {
                                            .implicit_rate = add_rate,
                                            .duration = create_constant(0.01)});
   EXPECT_LT(compute_max_error(simulation, run_simulation(simulation, 2).back(), state, get_profile), 1e-6);
+}
+
+TEST(DerivedFields, GiveASmoothStateNoLimiter) {
+  const auto compute_values = [](Prolongation prolongation) {
+    Simulation<2> simulation = create_two_level_simulation();
+    const Field state = simulation.add_field("state", {.halo_width = 1, .prolongation = prolongation});
+    simulation.set_initializer(create_profile_kernel(state, [](const Point& point) {
+      return 4 + std::cos(2 * std::numbers::pi * point[0]) * std::cos(2 * std::numbers::pi * point[1]);
+    }));
+    const auto add_rate = [&](Field input, Field output) { add_transport(simulation, input, output, -1, 1, 0); };
+    simulation.add_implicit_step("advance", {.state = state,
+                                             .time = simulation.add_scalar("time"),
+                                             .dt = simulation.add_scalar("dt", 1e-3),
+                                             .implicit_rate = add_rate});
+    return list_field_values(run_simulation(simulation, 3).back(), state);
+  };
+  EXPECT_EQ(compute_values(Prolongation::kLimited), compute_values(Prolongation::kQuadratic));
 }
 
 TEST(DerivedFields, KeepTheOperatorOfAKrylovSolveLinearDespiteIsAdmissible) {

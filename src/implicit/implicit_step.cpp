@@ -271,6 +271,7 @@ ControlBuilder SimulationBase::add_implicit_step(const std::string& name, const 
                            .unknown = problem.state,
                            .apply_operator = problem.implicit_rate,
                            .apply_explicit = problem.explicit_rate,
+                           .absolute_tolerances = problem.absolute_tolerance,
                            .restart_length = problem.restart_length,
                            .counts = problem.counts,
                            .count_size = kImplicitCountSize};

@@ -352,8 +352,8 @@ void check_iteration_options(const Program& program, const IterationOptions& opt
 void create_map_fields(SimulationBase& simulation, Program& program, const IterationOptions& options,
                        IterationLoop& loop) {
   using Role = FieldDerivation::Role;
-  const auto add_field = [&](const char* prefix, Role role) {
-    const FieldDerivation derivation{options.unknown, role, options.is_linear || role == Role::kCorrection};
+  const auto add_field = [&](const char* prefix, Role role, const std::vector<double>& tolerances = {}) {
+    const FieldDerivation derivation{options.unknown, role, options.is_linear || role == Role::kCorrection, tolerances};
     const Field field = simulation.add_field(fmt::format("{} of {}", prefix, options.name),
                                              derivation.derive_options(program.fields[options.unknown.index]));
     program.stage_fields.add_derived_field(field, derivation);
@@ -361,7 +361,7 @@ void create_map_fields(SimulationBase& simulation, Program& program, const Itera
   };
   if (options.apply_explicit)
     loop.explicit_map = {add_field("explicit input", Role::kValue), add_field("explicit output", Role::kRate)};
-  loop.implicit_map = {add_field("input", Role::kValue), add_field("output", Role::kRate)};
+  loop.implicit_map = {add_field("input", Role::kValue, options.absolute_tolerances), add_field("output", Role::kRate)};
   if (options.precondition)
     loop.preconditioner = {add_field("residual", Role::kCorrection), add_field("correction", Role::kCorrection)};
 }

@@ -117,7 +117,8 @@ struct IterationOptions {
   FieldMap apply_operator;
   FieldMap apply_explicit;
   FieldMap precondition;
-  bool is_linear = false;  ///< Otherwise the operators get trial states. See trial_failure.h.
+  bool is_linear = false;                   ///< Otherwise the operators get trial states. See trial_failure.h.
+  std::vector<double> absolute_tolerances;  ///< Of a nonlinear problem.
   int restart_length = 0;
   std::optional<Reduction> counts;
   int count_size = 1;

@@ -38,15 +38,19 @@ class CellFieldReader {
  private:
   struct Siblings {
     std::vector<double> parent_values;  ///< The restriction of those that have been added so far.
+    std::vector<double> parent_weights;
     int count = 0;
   };
 
-  void add_grid(const PatchLocation& location, std::span<const double> values, const GridConsumer& consume_grid);
+  /// `weights` has the cells of each field that has a weight block.
+  void add_grid(const PatchLocation& location, std::span<const double> values, std::span<const double> weights,
+                const GridConsumer& consume_grid);
 
   Topology topology_;
   std::vector<FieldSpec> fields_;
   std::vector<BlockId> field_blocks_;
-  FieldSpec variables_;  ///< All components as one cell field.
+  std::vector<std::optional<BlockId>> weight_blocks_;
+  std::vector<FieldSpec> cell_specs_;  ///< The fields_ without a face_axis.
   StoredIndices scalar_indices_;
   std::map<std::string, double> scalars_;
   std::vector<Siblings> siblings_;  ///< By level.

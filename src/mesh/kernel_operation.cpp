@@ -7,6 +7,7 @@
 
 #include "mesh/halo.h"
 #include "mesh/halo_prefetch.h"
+#include "mesh/regrid_walls.h"
 
 namespace nudge::mesh {
 namespace {
@@ -310,7 +311,8 @@ void KernelOperation::run_compute_task(const PatchStage& stage, TaskContext& tas
     std::ranges::copy(as_bytes(std::span(contributions)),
                       task.write_block(partial_contributions_, get_partial_range(stage, shape.task_index)).begin());
   }
-  if (!is_checked) return;
+  if (!is_checked && !(payload_windows.empty() && !fills_outputs() && has_new_zeros(stage, task, shape, outputs)))
+    return;
   check_outputs(stage, task, shape, outputs, face_loop_axes,
                 [&](std::span<const MutableBytes> other_outputs, const auto& function) {
                   const PayloadBackup new_payload(task, list_payload_ranges(stage));
@@ -356,6 +358,7 @@ void KernelOperation::combine_partial_contributions(const PatchStage& stage, Tas
 
 int KernelOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) const {
   PatchEditor& patch = outcome.get_patch();
+  save_wall_inputs(stage, patch);
   for (std::size_t slot = 0; slot < accesses.written_fields.size(); ++slot) {
     const Field field = accesses.written_fields[slot];
     patch.move_block(get_current_block(field), stage.program.fields[field.index].lifetime, patch,

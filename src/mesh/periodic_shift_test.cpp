@@ -1,4 +1,4 @@
-// shift_along_axis with an is_admissible test.
+// shift_along_axis with an is_admissible test, and with labels.
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -56,6 +56,18 @@ TEST(ShiftAlongAxis, KeepsTheAdmissibilityOfSeveralComponents) {
       ASSERT_TRUE(is_ascending_and_positive(std::array{values[cell], values[cell + kShiftedCellCount]})) << cell;
     }
   }
+}
+
+TEST(ShiftAlongAxis, CopiesLabels) {
+  Simulation<2> simulation({.root_patches = {1, 1}, .patch_cells = 16});
+  const Field labels = simulation.add_field("labels", {.restriction = Restriction::kMostFrequent});
+  simulation.set_initializer(create_profile_kernel(labels, [](const Point& point) { return point[1] < 0.5 ? 1 : 5; }));
+  const TwistShift shift{1, [](const Point&) { return 2.4 / 16; }};
+  simulation.add_kernel("shift", [=](Region& region) { shift_along_axis(region, labels, labels, shift); })
+      .reads_local(labels)
+      .writes(labels);
+  const std::vector<double> values = list_field_values(run_simulation(simulation, 1).back(), labels);
+  for (std::size_t cell = 0; cell < values.size(); ++cell) ASSERT_EQ(values[cell], (cell / 16 + 2) % 16 < 8 ? 1 : 5);
 }
 
 }  // namespace

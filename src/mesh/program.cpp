@@ -11,6 +11,7 @@
 #include "mesh/halo_reuse.h"
 #include "mesh/plotfile_names.h"
 #include "mesh/regrid.h"
+#include "mesh/stored_weights.h"
 
 namespace nudge::mesh {
 namespace {
@@ -43,6 +44,7 @@ void compile_operations(Program& program) {
   program.stage_fields.inherit_options(program);
   for (const auto& operation : program.operations) check_accesses(program, *operation);
   reserve_field_blocks(program);
+  program.patch_data.push_back(create_stored_weights());
   for (const auto& data : program.patch_data) data->reserve_blocks(program);
   compile_reductions(program);
   add_regrid_operations(program);

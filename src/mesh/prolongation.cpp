@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "mesh/edge_extrapolation.h"
+#include "mesh/relaxed_limiter.h"
 #include "mesh/volume_weights.h"
 
 namespace nudge::mesh {
@@ -182,6 +183,7 @@ Box get_prolongation_stencil(const FieldSpec& field, const Box& box) {
 }
 
 void prolong_values(const FieldSpec& field, const CoarsePatch& coarse, const OutputView& target, const Box& box) {
+  if (field.relaxed_limiter) return prolong_relaxed(*field.relaxed_limiter, coarse, target, box);
   const bool needs_weights =
       field.volume_weight && (coarse.rescaling_tolerance || field.prolongation == Prolongation::kQuadratic);
   if (!needs_weights && !field.is_admissible) return interpolate_values(field, coarse, target, box);

@@ -43,12 +43,15 @@ void RefinementSourceOperation::declare_tasks(const PatchStage& stage, StageBuil
   exchange.declare_sends(builder);
   if (stage.get_cursor().get_regrid_summary().change != Refinement::kRefine) return;
   builder.add_task(pad_task_, 0, TaskKind::kCommunication);
-  std::vector<Field> read_fields = padded_fields_;
+  std::vector<BlockId> read_blocks;
   for (std::size_t slot = 0; slot < padded_fields_.size(); ++slot) {
+    const Field field = padded_fields_[slot];
     builder.writes(stage.program.get_output_block(slot));
-    for (const Field source : wall_sources_[slot]) add_handle(read_fields, source);
+    add_handle(read_blocks, get_current_block(field));
+    for (const Field source : wall_sources_[slot])
+      add_handle(read_blocks, get_wall_source_block(stage.program.fields[field.index], source));
   }
-  for (const Field field : read_fields) builder.reads(get_current_block(field));
+  for (const BlockId block : read_blocks) builder.reads(block);
   exchange.declare_receives(builder);
 }
 

@@ -30,16 +30,45 @@ bool touches_kernel_wall(const PatchStage& stage, Field field) {
   return false;
 }
 
+/// The stages of `field` run its boundary kernel too.
+void add_wall_input_backup(Program& program, Field field, Field input) {
+  if (!program.is_adaptive()) return;
+  const BlockId block = program.reserve_block(
+      fmt::format("wall input '{}' of field '{}'", program.fields[input.index].name, program.fields[field.index].name));
+  for (std::uint32_t index = 0; index < program.fields.size(); ++index) {
+    if (index == field.index || contains_handle(program.stage_fields.list_original_states({index}), field))
+      program.fields[index].wall_input_backups.push_back({input, block});
+  }
+}
+
 }  // namespace
 
-std::vector<Field> list_wall_sources(const Program& program, Field field) {
+BlockId get_wall_source_block(const FieldSpec& field, Field source) {
+  const auto backup = std::ranges::find(field.wall_input_backups, source, &WallInputBackup::input);
+  return backup == field.wall_input_backups.end() ? get_current_block(source) : backup->block;
+}
+
+void save_wall_inputs(const PatchStage& stage, PatchEditor& patch) {
+  const Accesses& accesses = stage.get_operation().accesses;
+  for (const Field field : accesses.halo_fields) {
+    for (const auto& [input, block] : stage.program.fields[field.index].wall_input_backups) {
+      if (stage.program.is_regrid_step(stage.step) && contains_handle(accesses.read_fields, input) &&
+          touches_kernel_wall(stage, field)) {
+        copy_block(patch, get_current_block(input), block, Lifetime::kStep);
+      }
+    }
+  }
+}
+
+std::vector<Field> list_wall_sources(Program& program, Field field) {
   const auto is_set = [](const BoundaryKernel& kernel) { return kernel != nullptr; };
   if (std::ranges::none_of(program.fields[field.index].boundary_kernels, is_set)) return {};
   std::vector<Field> sources{field};
   for (std::size_t slot = 0; slot < sources.size(); ++slot) {
     for (const Field input : program.fields[sources[slot].index].boundary_inputs) {
       if (input.index >= program.fields.size()) throw Error("set_boundary_kernel got an input of another simulation");
-      if (input != field && !is_wall_input_in_regrid(program, field, input)) return {};
+      if (!contains_handle(sources, input) && !is_wall_input_in_regrid(program, field, input))
+        add_wall_input_backup(program, field, input);
       add_handle(sources, input);
     }
   }
@@ -53,9 +82,10 @@ std::optional<InputView> evaluate_walls(const PatchStage& stage, const TaskConte
   std::vector<PaddedField> padded_fields;
   for (const Field source : sources) {
     const FieldSpec& spec = stage.program.fields[source.index];
-    const ConstBytes block = task.read_block(get_current_block(source));
+    const BlockId block_id = get_wall_source_block(stage.program.fields[sources.front().index], source);
+    const ConstBytes block = task.read_block(block_id);
     if (block.empty()) return std::nullopt;
-    if (spec.halo_width == 0) continue;
+    if (spec.halo_width == 0 && block_id == get_current_block(source)) continue;
     padded_fields.push_back(
         {source, pad_with_nearest_values(spec, view_field(spec, block), buffers[padded_fields.size()])});
   }

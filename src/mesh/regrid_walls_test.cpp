@@ -123,8 +123,8 @@ TEST(BoundaryKernelSlope, IsExtrapolatedIfTheStepHasNotWrittenAnInput) {
   EXPECT_NE(values, refine_with_inputs(2));
 }
 
-TEST(BoundaryKernelSlope, IsExtrapolatedIfAnInputIsReusedForAnotherQuantity) {
-  EXPECT_EQ(refine_with_inputs(2, false, true), refine_with_inputs(0));
+TEST(BoundaryKernelSlope, EqualsThatOfTheWallFunctionIfAnInputIsReusedForAnotherQuantity) {
+  EXPECT_EQ(refine_with_inputs(2, false, true), refine_with_inputs(2, true));
 }
 
 TEST(BoundaryKernelSlope, GivesAllPatchesEqualCornerGhosts) {

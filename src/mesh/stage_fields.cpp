@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <bit>
-#include <cmath>
-#include <numbers>
 
 #include "mesh/program.h"
+#include "mesh/relaxed_limiter.h"
+#include "mesh/stored_weights.h"
 
 namespace nudge::mesh {
 namespace {
@@ -51,31 +51,6 @@ class StageWall final : public WallRegion {
   Field state_;
   Field stage_;
 };
-
-/// Compares the weights in root cells at the corners of the domain, and at a low-discrepancy sequence of points.
-bool has_equal_weights(const Topology& topology, const FieldSpec& stage, const FieldSpec& state) {
-  if (!stage.volume_weight || !state.volume_weight) return !stage.volume_weight == !state.volume_weight;
-  const MeshOptions& options = topology.get_options();
-  constexpr int kCornerCount = 8;
-  constexpr int kSampleCount = 4096;
-  constexpr std::array kIncrements{std::numbers::sqrt2, std::numbers::sqrt3, std::numbers::phi};
-  for (int sample = 0; sample < kSampleCount; ++sample) {
-    PatchLocation root;
-    Index cell{};
-    for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
-      const std::int64_t cell_count = options.patch_shape[axis];
-      const double fraction = sample < kCornerCount ? sample >> axis & 1 : std::fmod(sample * kIncrements[axis], 1);
-      const std::int64_t index =
-          std::llround(static_cast<double>(cell_count * options.root_patches[axis] - 1) * fraction);
-      root.position[axis] = static_cast<int>(index / cell_count);
-      cell[axis] = static_cast<int>(index % cell_count);
-    }
-    const PatchGeometry geometry = topology.get_geometry({}, root);
-    const double expected = get_volume_weight(state, geometry, cell);
-    if (std::abs(get_volume_weight(stage, geometry, cell) - expected) > 1e-12 * expected) return false;
-  }
-  return true;
-}
 
 /// Replaces the options of `field`, and keeps its name and boundary kernels.
 void replace_options(const Topology& topology, FieldSpec& field, FieldOptions options) {
@@ -275,6 +250,8 @@ void StageFields::inherit_field_options(Program& program, Field field, std::vect
                     derivation.derive_options(program.fields[derivation.source.index]));
     for (int axis = 0; axis < axis_count && derivation.role == FieldDerivation::Role::kValue; ++axis)
       copy_boundary_kernel(program, derivation.source, field, axis);
+    if (!derivation.absolute_tolerances.empty())
+      relax_limiter(program.fields[field.index], derivation.absolute_tolerances);
     return;
   }
   inheritance.inherit_interpolation();

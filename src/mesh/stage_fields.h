@@ -23,7 +23,8 @@ struct FieldDerivation {
 
   Field source;
   Role role = Role::kValue;
-  bool is_linear = false;  ///< The interpolation between levels has no limiter.
+  bool is_linear = false;                   ///< The interpolation between levels has no limiter.
+  std::vector<double> absolute_tolerances;  ///< Unless it is empty, the field has a RelaxedLimiter with these.
 };
 
 class StageFields {

@@ -87,6 +87,17 @@ TEST(StageFields, InheritTheOptionsOfTheirState) {
   }
 }
 
+TEST(StageFields, KeepAnAssignedLimiter) {
+  Simulation<2> simulation({.root_patches = {2, 1}, .patch_cells = 8, .max_level = 1, .refine_initial_state = true});
+  simulation.set_refinement_criterion(create_half_space_criterion(0, 0.4));
+  const Field state = simulation.add_field("state", {.halo_width = 1, .prolongation = Prolongation::kQuadratic});
+  const Field stage = simulation.add_field("stage", {.halo_width = 1, .prolongation = Prolongation::kLimited});
+  simulation.set_initializer(create_profile_kernel(state, [](const Point& point) { return point[1] < 0.25 ? 1 : 0; }));
+  simulation.add_flux_update("predict", state, 0.0, create_diffusive_flux(state), {.output = stage});
+  simulation.add_flux_update("correct", state, 1e-3, create_diffusive_flux(stage)).reads(stage);
+  for (const double value : list_field_values(run_simulation(simulation, 2).back(), state)) ASSERT_GE(value, 0);
+}
+
 class AmbiguousStage : public testing::Test {
  protected:
   AmbiguousStage() {
@@ -133,6 +144,13 @@ TEST_F(AmbiguousStage, KeepsAnExplicitEvenWall) {
 
 TEST_F(AmbiguousStage, IsRefusedWithAnotherVolumeWeight) {
   const Field stage = simulation.add_field("stage", {.volume_weight = [](const Point&, const Point&) { return 1.0; }});
+  add_state("density", {.halo_width = 1, .volume_weight = get_radius}, stage);
+  expect_error("needs the same volume_weight");
+}
+
+TEST_F(AmbiguousStage, IsRefusedWithAVolumeWeightAlongAnotherAxis) {
+  const Field stage = simulation.add_field(
+      "stage", {.volume_weight = [](const Point& center, const Point&) { return 0.5 + center[1]; }});
   add_state("density", {.halo_width = 1, .volume_weight = get_radius}, stage);
   expect_error("needs the same volume_weight");
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,14 @@ struct GhostSubset {
   std::uint64_t omitted_components = 0;  ///< By bit.
 };
 
+struct RelaxedLimiter;
+
+/// The values that an input of a boundary kernel had when that kernel last ran, in a step with a regrid.
+struct WallInputBackup {
+  Field input;
+  BlockId block = 0;
+};
+
 /// A field and the shape of its array on one patch.
 struct FieldSpec : FieldOptions {
   std::string name;
@@ -32,6 +41,8 @@ struct FieldSpec : FieldOptions {
   Index level_shifts{1, 1, 1};                     ///< See Topology::get_level_shifts.
   std::array<BoundaryKernel, 3> boundary_kernels;  ///< By axis.
   std::vector<Field> boundary_inputs;
+  std::vector<WallInputBackup> wall_input_backups;        ///< Of the inputs that the step reuses. See regrid_walls.h.
+  std::shared_ptr<const RelaxedLimiter> relaxed_limiter;  ///< See relaxed_limiter.h.
   bool is_read_by_regrid = false;     ///< By a boundary kernel. Such a temporary field lives until the step ends.
   std::optional<BlockId> halo_block;  ///< The received halos in the order of the links. See halo_reuse.h.
   /// The cells that the flux corrections of this step have left inadmissible. A retry or a later kernel can repair

@@ -7,6 +7,7 @@
 
 #include "mesh/cell_fields.h"
 #include "mesh/program.h"
+#include "mesh/stored_weights.h"
 
 namespace nudge {
 namespace {
@@ -83,6 +84,11 @@ RecordSelection select_mesh_records(const ExportTarget& target, const mesh::Conf
       throw_error("the run stores no field '{}'. It has: {}", name, fmt::join(std::views::keys(fields), ", "));
     }
     selection.blocks.push_back(static_cast<BlockId>(fields.at(name)));
+  }
+  for (const auto& [name, index] : mesh::find_stored_indices(configuration, "amr.field.")) {
+    const std::optional<BlockId> block = mesh::find_weight_block(configuration, index);
+    if (block && target.format != kRawFormat && mesh::contains_handle(target.field_names, name))
+      mesh::add_handle(selection.blocks, *block);
   }
   const mesh::Topology topology = mesh::read_topology(configuration);
   if (!target.box.empty()) check_export_box(target.box, topology.get_dimension_count());
