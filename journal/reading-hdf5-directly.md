@@ -39,4 +39,13 @@ conda-forge's HDF5 2.2.0 in place of Debian's 1.10.8.
 
 CPU seconds of `reference --steps 1` for one variable of 192^3 doubles, the range of 3 alternating runs on a loaded machine.
 
-SPEED_TABLE
+| file | patches of 32^3, before | now | of 8^3, before | now |
+|---|---|---|---|---|
+| classic | 0.45 to 0.49 | 0.44 to 0.49 | 0.97 to 1.04 | 0.93 to 1.06 |
+| NetCDF-4, contiguous | 0.35 to 0.45 | 0.32 to 0.46 | 0.66 to 0.85 | 0.88 to 0.90 |
+| chunks of 8^3 | 0.45 to 0.47 | 0.45 to 0.51 | 0.89 to 1.11 | 0.71 to 1.00 |
+| chunks of 96^3 | 0.38 to 0.41 | 0.37 to 0.42 | 0.77 to 0.86 | 0.68 to 0.94 |
+| deflated chunks of 96^3 | 1.64 to 1.80 | 0.65 to 0.73 | 1.69 to 1.87 | 0.99 to 1.18 |
+| deflated planes | 3.86 to 3.88 | 0.65 to 0.69 | 4.22 to 4.27 | 1.15 to 1.20 |
+
+At first only compressed chunks got the larger cache. HDF5 then read uncompressed chunks of 96^3 row by row, which took 0.5 s instead of 0.35.

@@ -5,12 +5,12 @@ import subprocess
 import pytest
 
 from cluster_harness import NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, compute_reference
+import nudge
 
 STEP_COUNT = 12
 
 
-@pytest.mark.parametrize("uses_addresses", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="with --connect, the archive is opened only while a node answers"))])
+@pytest.mark.parametrize("uses_addresses", [False, True])
 def test_consumer_finds_the_archive_after_the_nodes_have_exited(processes, tmp_path, uses_addresses):
     cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", STEP_COUNT,
                            "--cost-scale", 30, "--keep-last", 1, "--keep-every", 1, "--archive", tmp_path / "archive",
@@ -28,3 +28,17 @@ def test_consumer_finds_the_archive_after_the_nodes_have_exited(processes, tmp_p
             watch.kill()
     assert watch.returncode == 0, errors
     assert (first_line + output).splitlines() == compute_reference(SMALL_WORKLOAD, 3, STEP_COUNT)
+
+
+def test_python_consumer_reads_its_steps_from_the_archive(processes, tmp_path):
+    cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", 3, "--archive",
+                           tmp_path / "archive", "--keep-every", 1, "--consumer", "spectra", "--cost-scale", 100)
+    _, addresses, _, secret_file = cluster.get_connect_arguments()
+    client = nudge.Client(addresses=addresses, secret_file=secret_file, program=NUDGE)
+    archive = nudge.Client(tmp_path / "archive", program=NUDGE)
+    steps = []
+    for committed in client.watch_steps(consumer="spectra"):
+        cluster.run.wait_for_exit()
+        steps.append(committed.step)
+        assert len(list(client.read_mesh_patches(steps[-1]))) == len(list(archive.read_patches(steps[-1])))
+    assert steps == [1, 2, 3] == client.read_series()["step"].tolist()

@@ -19,8 +19,7 @@ def test_export_of_a_coarser_level_keeps_labels(tmp_path, level):
     assert np.unique(xarray.load_dataset(tmp_path / "step.nc")["region"]).tolist() == [1, 5]
 
 
-@pytest.mark.parametrize("file_name", ["g175060.03000", pytest.param("175060.03000", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a string that reads as a number is not taken for a file name"))])
+@pytest.mark.parametrize("file_name", ["g175060.03000", "175060.03000"])
 def test_resume_refuses_a_changed_file_whatever_its_name_is(tmp_path, file_name):
     arguments = ["--chdir", tmp_path, PROGRAM, "run", "--set", f"grid={file_name}", "--nodes", 3, "--data-dir", "data"]
     (tmp_path / file_name).write_text("5\n")

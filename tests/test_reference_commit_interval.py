@@ -8,12 +8,7 @@ from test_simulated_time import BLOB, SCHEDULE
 CHANGING_APPLICATION = BINARY_DIRECTORY / "changing_application"
 
 
-def parametrize_commit_interval(reason):
-    marks = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.mark.parametrize("commit_interval", [1, pytest.param(100, marks=marks)])
-
-
-@parametrize_commit_interval("--export-step refuses each step that only keep_step commits")
+@pytest.mark.parametrize("commit_interval", [1, 100])
 def test_reference_exports_a_kept_step_by_its_number(tmp_path, commit_interval):
     options = [*SCHEDULE, "--steps", 1000, "--commit-interval", commit_interval]
     run_program(BLOB, "reference", *options, "--export-kept", "--output", tmp_path / "{step}.raw")
@@ -22,7 +17,7 @@ def test_reference_exports_a_kept_step_by_its_number(tmp_path, commit_interval):
     assert (tmp_path / "numbered").read_bytes() == kept_path.read_bytes()
 
 
-@parametrize_commit_interval("the series ends at the last commit")
+@pytest.mark.parametrize("commit_interval", [1, 100])
 def test_series_of_a_failed_reference_has_the_steps_after_the_last_commit(tmp_path, commit_interval):
     result = run_program(CHANGING_APPLICATION, "reference", "--set", "rate=1e25", "--commit-interval", commit_interval,
                          "--series", tmp_path / "series.csv", expected_code=1)

@@ -2,12 +2,9 @@
 
 import re
 
-import pytest
-
 from cluster_harness import ENDLESS_STEP_COUNT, SMALL_WORKLOAD, get_status, run_nudge, wait_until
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="nudge_computed_step is 1 to 3 s older than the commit")
 def test_computed_step_metric_is_not_behind_the_committed_step(start_cluster):
     cluster = start_cluster(3)
     for _ in range(5):
@@ -17,7 +14,6 @@ def test_computed_step_metric_is_not_behind_the_committed_step(start_cluster):
         assert int(metrics["nudge_computed_step"]) >= int(metrics["nudge_committed_step"])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the last member with the coordinator's name is shown")
 def test_status_gives_the_coordinator_among_nodes_with_equal_names(processes, tmp_path):
     secret_file = tmp_path / "secret"
     secret_file.write_text("the secret of the nodes in this test\n")

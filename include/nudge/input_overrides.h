@@ -18,6 +18,12 @@ namespace detail {
 /// that does not affect the output.
 void exclude_override_from_identity(const std::string& key);
 
+/// Makes the run identity check the file that the value of `key` names, also if that name reads as a number.
+void declare_text_key(const std::string& key);
+
+/// Throws Error for `--set key=`, which is what an unset shell variable gives. For a key that names an input file.
+void refuse_empty_override(const std::string& key);
+
 /// True if "value = " + `text` is a TOML document with one value and no comment. Other text is a string as it is.
 [[nodiscard]] bool is_toml_value(const std::string& text);
 

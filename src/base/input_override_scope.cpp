@@ -13,8 +13,8 @@ namespace {
 
 thread_local InputOverrideScope* active_override_scope = nullptr;
 
-std::mutex identity_overrides_mutex;
-std::map<std::string, std::string> identity_overrides;
+std::mutex input_use_mutex;
+InputUse published_input_use;
 
 }  // namespace
 
@@ -43,15 +43,28 @@ void InputOverrideScope::refuse_unread_keys() const {
   }
 }
 
-void InputOverrideScope::publish_identity_overrides() const {
-  const std::lock_guard lock(identity_overrides_mutex);
-  identity_overrides = options_.overrides;
-  for (const std::string& key : excluded_keys_) identity_overrides.erase(key);
+bool InputOverrideScope::has_empty_value(const std::string& key) const {
+  return options_.overrides.contains(key) && options_.overrides.at(key).empty();
 }
 
-std::map<std::string, std::string> get_identity_overrides() {
-  const std::lock_guard lock(identity_overrides_mutex);
-  return identity_overrides;
+void InputOverrideScope::publish_input_use() const {
+  const std::lock_guard lock(input_use_mutex);
+  published_input_use = {options_.overrides, text_keys_};
+  for (const std::string& key : excluded_keys_) published_input_use.overrides.erase(key);
+}
+
+InputUse get_input_use() {
+  const std::lock_guard lock(input_use_mutex);
+  return published_input_use;
+}
+
+void detail::declare_text_key(const std::string& key) {
+  if (active_override_scope != nullptr) active_override_scope->add_text_key(key);
+}
+
+void detail::refuse_empty_override(const std::string& key) {
+  if (active_override_scope == nullptr || !active_override_scope->has_empty_value(key)) return;
+  throw_error(R"(--set {0}=: the value is empty. For no file, write --set '{0}=""')", key);
 }
 
 void detail::exclude_override_from_identity(const std::string& key) {

@@ -21,16 +21,25 @@ class InputOverrideScope {
   /// Throws Error if find_value was never called with a key of the overrides.
   void refuse_unread_keys() const;
   void exclude_key(const std::string& key) { excluded_keys_.insert(key); }
-  /// Sets the result of get_identity_overrides.
-  void publish_identity_overrides() const;
+  void add_text_key(const std::string& key) { text_keys_.insert(key); }
+  [[nodiscard]] bool has_empty_value(const std::string& key) const;
+  /// Sets the result of get_input_use.
+  void publish_input_use() const;
 
  private:
   const ApplicationOptions& options_;
   std::set<std::string> read_keys_;
   std::set<std::string> excluded_keys_;
+  std::set<std::string> text_keys_;
 };
 
-/// The --set values with which this process has last created its application, except for the excluded keys.
-[[nodiscard]] std::map<std::string, std::string> get_identity_overrides();
+/// What the run identity needs of an application's input, beside its configuration.
+struct InputUse {
+  std::map<std::string, std::string> overrides;  ///< Without the excluded keys.
+  std::set<std::string> text_keys;
+};
+
+/// Of the application that this process has created last.
+[[nodiscard]] InputUse get_input_use();
 
 }  // namespace nudge

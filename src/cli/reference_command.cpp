@@ -73,7 +73,12 @@ void bind_options(CLI::App& command, ReferenceCommandOptions& options) {
   });
 }
 
-/// Throws Error if the run does not commit a step to export, or if an output cannot be written.
+[[noreturn]] void refuse_export_step(Step step, Step final_step, std::uint64_t commit_interval) {
+  throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}", step,
+              final_step, commit_interval);
+}
+
+/// Throws Error if the run cannot commit a step to export, or if an output cannot be written.
 void check_outputs(const ReferenceCommandOptions& options, const Workload& workload, const SourceRun* source) {
   const std::uint64_t commit_interval = options.workload.commit_interval;
   for (const std::uint64_t step : options.export_steps) {
@@ -81,10 +86,8 @@ void check_outputs(const ReferenceCommandOptions& options, const Workload& workl
       throw_error("--export-step {} is not after {}; use `export` on the source", step,
                   describe_run_origin(source->get_origin()));
     }
-    if (Step{step} > workload.final_step || !is_commit_step({step}, commit_interval, workload.final_step)) {
-      throw_error("--export-step {} is not a committed step of a run of {} steps with --commit-interval {}", step,
-                  workload.final_step, commit_interval);
-    }
+    // keep_step and end_run may commit any earlier step.
+    if (Step{step} > workload.final_step) refuse_export_step({step}, workload.final_step, commit_interval);
     check_export_target(options.get_target({step}));
   }
   if (const std::uint64_t period = options.export_period; period > 0) {
@@ -138,9 +141,14 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
     export_step(options.get_target(Step{}), Step{}, get_identity,
                 std::bind_front(create_initial_records, std::cref(*workload.application)));
   }
-  const auto report_commit = [&](const CommitRecord& commit) {
+  const auto report_source_commit = [&](const CommitRecord& commit) {
     if (!options.series_path.empty()) series.add_commit(commit);
     if (!is_history_gap(commit)) print_step_line(commit.step, format_hex(commit.digest));
+  };
+  const auto on_step_end = [&](const CommitRecord& results, bool is_committed) {
+    if (!options.series_path.empty()) series.add_commit(results);
+    if (!is_committed && options.is_exported(results.step))
+      refuse_export_step(results.step, workload.final_step, options.workload.commit_interval);
   };
   RunTotals totals{.node_count = 1, .worker_count = options.thread_count};
   const TimePoint start_time = std::chrono::steady_clock::now();
@@ -155,7 +163,7 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
       export_step(options.get_target(commit.step), commit.step, get_identity,
                   std::bind_front(pass_selected_records, std::cref(records)));
     }
-    report_commit(commit);
+    print_step_line(commit.step, format_hex(commit.digest));
   };
   try {
     totals.work += run_reference(*workload.application,
@@ -165,8 +173,9 @@ ExitCode execute_reference(const ReferenceCommandOptions& arguments, const Appli
                                   .check_determinism = options.check_determinism,
                                   .needs_records = [&](Step step) { return options.is_exported(step); },
                                   .needs_kept_records = options.exports_kept_steps,
-                                  .on_step = on_step},
-                                 source ? source->load_reference_start(report_commit) : ReferenceStart{});
+                                  .on_step = on_step,
+                                  .on_step_end = on_step_end},
+                                 source ? source->load_reference_start(report_source_commit) : ReferenceStart{});
   } catch (...) {
     write_series();
     throw;

@@ -31,7 +31,7 @@ int run_main(int argc, char** argv, const ApplicationFactory& create_application
     InputOverrideScope override_scope(options);
     auto application = create_application(options);
     override_scope.refuse_unread_keys();
-    override_scope.publish_identity_overrides();
+    override_scope.publish_input_use();
     return application;
   };
   // Some processes create the application twice, and its constants must equal those of the others.

@@ -33,7 +33,9 @@ ClientCache read_client_cache() {
              {json.at("run_id").get<std::uint64_t>()},
              {json.at("campaign_id").get<std::uint64_t>()}},
             json.at("addresses").get<std::vector<Address>>(),
-            absl::HexStringToBytes(json.at("secret_file").get<std::string>())};
+            absl::HexStringToBytes(json.at("secret_file").get<std::string>()),
+            {absl::HexStringToBytes(json.at("archive").get<std::string>()),
+             {json.at("min_end_step").get<std::uint64_t>()}}};
   } catch (const nlohmann::json::exception&) {
     return {};
   }
@@ -49,7 +51,9 @@ void write_client_cache(const ClientCache& cache) {
                          {"campaign_id", cache.run.campaign_id.value},
                          {"addresses", cache.addresses},
                          // A path need not be UTF-8.
-                         {"secret_file", absl::BytesToHexString(cache.secret_file.native())}};
+                         {"secret_file", absl::BytesToHexString(cache.secret_file.native())},
+                         {"archive", absl::BytesToHexString(cache.archive.directory.native())},
+                         {"min_end_step", cache.archive.min_end_step.value}};
   file.close();
   std::error_code ignored_error;
   if (file) std::filesystem::rename(partial_path, path, ignored_error);

@@ -9,10 +9,17 @@
 
 namespace nudge {
 
+/// The archive of a run that a client has seen on nodes.
+struct KnownArchive {
+  std::filesystem::path directory;  ///< Empty without one.
+  Step min_end_step;                ///< An end at an earlier step is that of a former invocation.
+};
+
 struct ClientCache {
   RunTag run;
   std::vector<Address> addresses;
   std::filesystem::path secret_file;  ///< A directory names it only while its node runs.
+  KnownArchive archive;
 };
 
 /// From the file that NUDGE_CLIENT_CACHE names. Empty without that variable, or if the file is missing or malformed.

@@ -67,6 +67,16 @@ std::string describe_staleness(const RunStatus& status) {
       status.committed_step, status.reason.empty() ? "" : ". They report: ", status.reason);
 }
 
+const Member* find_coordinator_member(const StatusReply& reply) {
+  const Member* match = nullptr;
+  // A coordinator that has restarted is listed with its former id until the next epoch.
+  for (const Member& member : reply.members) {
+    if (member.name == reply.status.coordinator && (match == nullptr || member.id == reply.status.coordinator_id))
+      match = &member;
+  }
+  return match;
+}
+
 Cluster::Cluster(ClusterLocation location)
     : location_(std::move(location)),
       pin_([this] { return connection_->query_run_tags(addresses_.get_addresses(), kContactTimeout); }) {
@@ -78,6 +88,7 @@ Cluster::Cluster(ClusterLocation location)
   const ClientCache cache = read_client_cache();
   cached_tag_ = cache.run;
   pin_.set_tag(cache.run);
+  known_archive_ = cache.archive;
   if (std::error_code error; !connection_ && !std::filesystem::exists(cache.secret_file, error)) return;
   for (const Address& address : cache.addresses) addresses_.add_address(address);
   has_cached_members_ = !cache.addresses.empty();
@@ -117,7 +128,25 @@ void Cluster::read_directory_commits(const StoredCluster& stored, Step first_ste
 
 void Cluster::write_cache() {
   cached_tag_ = pin_.get_tag();
-  write_client_cache({cached_tag_, addresses_.get_addresses(), secret_file_});
+  write_client_cache({cached_tag_, addresses_.get_addresses(), secret_file_, known_archive_});
+}
+
+bool Cluster::use_ended_archive() {
+  if (uses_archive_ || !location_.directories.empty() || known_archive_.directory.empty()) return uses_archive_;
+  location_.directories = {known_archive_.directory};
+  try {
+    const StoredCluster stored = open_directories();
+    const RunStatus status = stored.get_status();
+    uses_archive_ = stored.has_run() && has_ended(status.state) && status.committed_step >= known_archive_.min_end_step;
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): this machine may lack it, or have another there.
+  }
+  if (!uses_archive_) location_.directories.clear();
+  return uses_archive_;
+}
+
+void Cluster::record_contact() {
+  has_had_contact_ = true;
+  if (std::exchange(uses_archive_, false)) location_.directories.clear();
 }
 
 bool Cluster::has_voter_directories(const std::set<DiskId>& known_disks) {
@@ -246,7 +275,7 @@ std::optional<StatusReply> Cluster::query_group(const std::vector<Address>& grou
     return reply ? std::optional(get_recency(*reply)) : std::nullopt;
   });
   if (!*best) return std::nullopt;
-  has_had_contact_ = true;
+  record_contact();
   addresses_.move_to_front(group[best - replies.begin()]);
   add_member_addresses(**best);
   // The task that holds up the run may be on any node.
@@ -279,6 +308,7 @@ std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) 
     std::this_thread::sleep_for(20ms);
     timeout = kContactTimeout;
   }
+  use_ended_archive();
   return std::nullopt;
 }
 
@@ -291,6 +321,9 @@ void Cluster::add_member_addresses(const StatusReply& reply) {
   member_disks_ = map_member_disks(reply);
   backup_addresses_ = interleave_failure_domains(reply.members);
   backup_addresses_.resize(std::min(backup_addresses_.size(), kMinNodeCount));
+  const Step step = reply.status.committed_step;
+  known_archive_ = {get_archive_directory(reply.variables),
+                    has_ended(reply.status.state) || step >= reply.final_step ? step : step + 1};
   write_cache();
 }
 
@@ -314,10 +347,10 @@ bool Cluster::update_to_newest_status(StatusReply& reply) {
   };
   update_from(addresses_.select_range(0, kQueryWidth), kQueryTimeout);
   if (has_ended(reply.status.state)) return true;
-  const std::string name = reply.status.coordinator;
-  const auto coordinator = std::ranges::find(reply.members, name, &Member::name);
-  return coordinator != reply.members.end() && update_from({coordinator->address}, kContactTimeout) &&
-         is_current(reply) && reply.status.coordinator == name;
+  const RunStatus former = reply.status;
+  const Member* coordinator = find_coordinator_member(reply);
+  return coordinator != nullptr && update_from({coordinator->address}, kContactTimeout) && is_current(reply) &&
+         reply.status.coordinator == former.coordinator && reply.status.coordinator_id == former.coordinator_id;
 }
 
 StatusReply Cluster::query_current_cluster() {
@@ -392,8 +425,15 @@ StatusReply Cluster::get_status() {
   return reply;
 }
 
+std::optional<StatusReply> Cluster::query_without_directories() {
+  if (!location_.directories.empty()) return std::nullopt;
+  std::optional<StatusReply> reply = query_nodes(0);
+  if (!reply && !uses_archive_) throw_error("cannot reach the cluster: {}", describe_unreachability());
+  return reply;
+}
+
 RunIdentity Cluster::get_run_identity() {
-  if (location_.directories.empty()) return query_running_cluster(0).identity;
+  if (std::optional<StatusReply> reply = query_without_directories()) return std::move(reply->identity);
   const absl::Cleanup restore_step = [this, former_step = std::exchange(needed_step_, Step{})] {
     needed_step_ = former_step;
   };
@@ -401,7 +441,7 @@ RunIdentity Cluster::get_run_identity() {
 }
 
 Variables Cluster::get_variables() {
-  if (location_.directories.empty()) return query_running_cluster(0).variables;
+  if (std::optional<StatusReply> reply = query_without_directories()) return std::move(reply->variables);
   return open_directories().get_run().variables;
 }
 
@@ -418,7 +458,7 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
     return {{RunState::kRecovering, fmt::format("{} does not answer", address), next_step - 1}};
   }
   failure_count_ = 0;
-  has_had_contact_ = true;
+  record_contact();
   begin_session(address);
   refresh_members(address, reply->epoch);
   if (pin_.get_tag() != cached_tag_) write_cache();
@@ -476,6 +516,11 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
     const PollResult result = poll_directories(next_step, consume_commit, Step{});
     // A cluster that vanished while it was being watched may be restarted.
     if (result.is_last || !has_had_contact_) return {result.status, false, true};
+  }
+  if (!location_.addresses.empty() && use_ended_archive()) {
+    // The nodes would tell more if they were only slow.
+    if (query_nodes(0)) return {{RunState::kRecovering, "the nodes answer slowly", next_step - 1}};
+    return poll_directories(next_step, consume_commit, Step{});
   }
   if (location_.directories.empty() && paused_stop_step_ && next_step > *paused_stop_step_)
     return {{RunState::kPaused, kClientStopReason, *paused_stop_step_}, false, true};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/address_list.h"
+#include "client/client_cache.h"
 #include "client/connection.h"
 #include "client/stored_cluster.h"
 #include "nudge/client.h"
@@ -36,6 +37,8 @@ struct PollResult {
 /// True if the node has no coordinator or is no member yet, so that the run may be further than `reply` says.
 [[nodiscard]] bool is_possibly_stale(const StatusReply& reply);
 [[nodiscard]] std::string describe_staleness(const RunStatus& status);
+/// Null unless `reply` names a coordinator, and lists it.
+[[nodiscard]] const Member* find_coordinator_member(const StatusReply& reply);
 
 /// Methods block, and throw Error with the cause.
 class Cluster {
@@ -116,6 +119,12 @@ class Cluster {
   /// Call it after reading `stored` to its end. Throws Error if other nodes may be running without these directories,
   /// and prints a warning if the run may be further for another reason.
   static void check_end_is_current(const StoredCluster& stored);
+  /// For a client with addresses, when no node answers. Makes the run's archive its directory if that shows the end of
+  /// the invocation that it has seen, and returns true. The next contact with a node undoes it.
+  bool use_ended_archive();
+  void record_contact();
+  /// Nothing if there are directories to read instead. Otherwise as query_running_cluster.
+  [[nodiscard]] std::optional<StatusReply> query_without_directories();
   void write_cache();
   void refresh_addresses();
   void add_member_addresses(const StatusReply& reply);
@@ -168,6 +177,8 @@ class Cluster {
   bool has_cached_members_ = false;
   bool has_live_endpoint_ = false;  ///< False if no process uses the given directories.
   std::filesystem::path secret_file_;
+  KnownArchive known_archive_;
+  bool uses_archive_ = false;  ///< In place of directories that the caller has not given.
   /// The committed step of paused nodes that have announced their exit on a `stop`.
   std::optional<Step> needed_step_;  ///< See StoredCluster. Set while only one step is being read.
   std::optional<Step> paused_stop_step_;

@@ -13,6 +13,7 @@
 
 #include "archive/archive_format.h"
 #include "base/check.h"
+#include "client/native_text.h"
 #include "platform/host_lock.h"
 
 namespace nudge {
@@ -141,10 +142,11 @@ EndpointFile::~EndpointFile() { close(descriptor_); }
 void EndpointFile::publish(const Endpoints& endpoints) {
   endpoints_ = endpoints;
   const std::filesystem::path& secret_file = endpoints.secret_file;
-  const nlohmann::json content = {{"addresses", endpoints.addresses},
-                                  {"secret_file", secret_file.empty() ? secret_file : absolute(secret_file)},
-                                  {"is_starting", endpoints.is_starting ? 1 : 0},
-                                  {"directory_inode", read_inode(path_.parent_path())}};
+  const nlohmann::json content = {
+      {"addresses", endpoints.addresses},
+      {"secret_file", encode_native_text(secret_file.empty() ? secret_file : absolute(secret_file))},
+      {"is_starting", endpoints.is_starting ? 1 : 0},
+      {"directory_inode", read_inode(path_.parent_path())}};
   const std::string text = content.dump() + "\n";
   if (pwrite(descriptor_, text.data(), text.size(), 0) != std::ssize(text)) {
     throw_error("cannot write {}: {}", path_.string(), std::generic_category().message(errno));
@@ -163,7 +165,7 @@ void EndpointFile::finish_start() {
 Endpoints read_endpoints(const std::filesystem::path& directory) {
   try {
     const nlohmann::json content = read_json_file(directory / kFileName);
-    return {content.at("addresses").get<std::vector<Address>>(), content.at("secret_file").get<std::string>(),
+    return {content.at("addresses").get<std::vector<Address>>(), decode_native_text(content.at("secret_file")),
             content.value("is_starting", 0) != 0};
   } catch (const nlohmann::json::exception&) {
     return {};  // The file is empty while a process starts, and is never synced.

@@ -312,8 +312,8 @@ ClusterStatus describe_cluster(const StatusReply& reply) {
   for (const Member& member : reply.members) {
     status.nodes.push_back(
         {member.name, member.address, member.failure_domain, member.worker_count, member.is_draining});
-    if (member.name == reply.status.coordinator) status.coordinator = member.address;
   }
+  if (const Member* coordinator = find_coordinator_member(reply)) status.coordinator = coordinator->address;
   return status;
 }
 

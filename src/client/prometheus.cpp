@@ -52,9 +52,11 @@ void write_status(MetricWriter& writer, const StatusReply& reply) {
   for (const auto& [name, step] : reply.consumers) writer.add_sample("consumer", name, step);
 }
 
-void write_totals(MetricWriter& writer, const RunTotals& totals) {
+void write_totals(MetricWriter& writer, const RunTotals& totals, Step committed_step) {
   const TotalCounters& counters = totals.usage.counters;
-  writer.add_metric("computed_step", counters.computed_step, "The newest step of which a patch is finished.");
+  // The counters are up to 3 s older than the commit.
+  writer.add_metric("computed_step", std::max(counters.computed_step, committed_step),
+                    "The newest step of which a patch is finished.");
   writer.add_metric("workers", totals.worker_count, "Worker threads of all nodes.");
   writer.add_metric("lost_fraction", compute_lost_fraction(totals), "Share of core time outside applied tasks.");
   writer.add_metric("steps_committed_total", totals.step_count, "Committed steps.");
@@ -81,7 +83,7 @@ void write_totals(MetricWriter& writer, const RunTotals& totals) {
 std::string format_prometheus_metrics(const StatusReply& reply) {
   MetricWriter writer;
   write_status(writer, reply);
-  if (reply.epoch != Epoch{}) write_totals(writer, reply.totals);
+  if (reply.epoch != Epoch{}) write_totals(writer, reply.totals, reply.status.committed_step);
   return writer.get_text();
 }
 

@@ -13,6 +13,7 @@
 #include "importing/array_file.h"
 #include "mesh/patch_stage.h"
 #include "mesh/plotfile.h"
+#include "nudge/input_overrides.h"
 
 namespace nudge::mesh {
 namespace {
@@ -353,6 +354,7 @@ void SimulationBase::set_import(ImportOptions options) {
 
 void SimulationBase::read_import_options(Parameters& input) {
   if (input.get_used_values().contains("import.path")) return;  // The program has its own use for these keys.
+  nudge::detail::refuse_empty_override("import.path");
   ImportOptions options{.path = input.get_string("import.path", "")};
   if (options.path.empty()) return;
   options.selection = input.get_string("import.selection", "");

@@ -51,9 +51,16 @@ std::string compute_numerical_fingerprint() {
 }
 
 /// Numbers, booleans and the mesh library's own entries are not file names, even if a stray file has such a name.
-bool is_file_parameter(const std::string& name, const std::string& value) {
+bool is_text_parameter(const std::string& name, const std::string& value, const std::set<std::string>& text_keys) {
+  if (name.starts_with("amr.")) return false;
+  // The mesh library puts "input." before a key.
+  if (text_keys.contains(name) || (name.starts_with("input.") && text_keys.contains(name.substr(name.find('.') + 1))))
+    return true;
   double number = 0;
-  if (name.starts_with("amr.") || value == "true" || value == "false" || absl::SimpleAtod(value, &number)) return false;
+  return value != "true" && value != "false" && !absl::SimpleAtod(value, &number);
+}
+
+bool names_regular_file(const std::string& name, const std::string& value) {
   std::error_code error;
   const bool is_file = std::filesystem::is_regular_file(value, error);
   // The application cannot read an input in a directory without permission either.
@@ -84,7 +91,8 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
   identity[kInitialPatchCountKey] = std::to_string(application.get_initial_patch_count());
   for (const auto& [name, value] : application.get_configuration()) identity[kConfigurationPrefix + name] = value;
   // The configuration may have only the hash of the input file.
-  for (const auto& [key, value] : get_identity_overrides()) {
+  const InputUse input_use = get_input_use();
+  for (const auto& [key, value] : input_use.overrides) {
     if (!identity.contains(kConfigurationPrefix + key)) identity["--set " + key] = value;
   }
   return identity;
@@ -93,8 +101,9 @@ RunIdentity build_run_identity(const Application& application, std::uint64_t sca
 NodeIdentity build_node_identity(const Application& application, std::uint64_t scale) {
   NodeIdentity identity{build_run_identity(application, scale), hash_libraries(true)};
   kInputFilesRecordedVariable.set_value(identity.input_file_variables);
+  const InputUse input_use = get_input_use();
   for (const auto& [name, value] : application.get_configuration()) {
-    if (!is_file_parameter(name, value)) continue;
+    if (!is_text_parameter(name, value, input_use.text_keys) || !names_regular_file(name, value)) continue;
     const std::string hash = hash_file(value);
     identity.invocation[describe_named_file(name, value)] = hash;
     kInputFileVariables[name].set_value(identity.input_file_variables, hash);
@@ -110,7 +119,7 @@ std::string describe_input_file_difference(const RunIdentity& identity,
     const std::optional<std::string> hash = kInputFileVariables[name].find_value(variables);
     if (name.empty() || !hash) continue;
     stored[describe_named_file(name, value)] = *hash;
-    local[describe_named_file(name, value)] = is_file_parameter(name, value) ? hash_file(value) : "absent";
+    local[describe_named_file(name, value)] = names_regular_file(name, value) ? hash_file(value) : "absent";
   }
   return describe_identity_difference(stored, local);
 }

@@ -101,6 +101,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
+    if (!tree_.get_route().path.empty()) status.coordinator_id = tree_.get_route().path.front();
     if (!feed_.get_view()) status.committed_step = std::max(status.committed_step, stored_.acknowledged_step);
     // The announcement is renewed only on the coordinator's next tick.
     const bool has_formed = root.state == RootState::kForming && state_ &&

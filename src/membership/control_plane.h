@@ -89,7 +89,8 @@ struct RunStatus {
   std::string reason;
   Step committed_step;
   std::string coordinator;  ///< Its name, or empty.
-  NUDGE_FIELDS(state, reason, committed_step, coordinator)
+  NodeId coordinator_id;    ///< Names need not be unique.
+  NUDGE_FIELDS(state, reason, committed_step, coordinator, coordinator_id)
 };
 
 enum class ExitCause : std::uint8_t {

@@ -105,11 +105,13 @@ bool Parameters::get_boolean(const std::string& key, bool default_value) {
 }
 
 std::string Parameters::get_string(const std::string& key, const std::string& default_value) {
+  detail::declare_text_key(key);
   const auto read_value = [](const toml::node& node) { return node.value_exact<std::string>(); };
   return get_value(key, default_value, read_value, "a string");
 }
 
 std::filesystem::path Parameters::get_file(const std::string& key, const std::filesystem::path& default_path) {
+  detail::refuse_empty_override(key);
   std::filesystem::path path = get_string(key, default_path);
   try {
     if (!path.empty()) used_values_[key] = hash_file(std::filesystem::absolute(path));

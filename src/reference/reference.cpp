@@ -46,13 +46,20 @@ class ReferenceRun {
 
   AppliedWork run_steps() {
     for (Step step = commit_.previous_step + 1; step <= options_.final_step; step = step + 1) {
+      const auto earlier_result_count = std::ssize(commit_.reductions);
       compute_step(step);
       verify_step();
       const StepMark mark = patches_.front().step_end.value().mark;
       if (mark != StepMark::kNone) add_mark_result(step, mark);
       replace_patches();
-      if (mark != StepMark::kNone || is_commit_step(step, options_.commit_interval, options_.final_step))
-        report_step(step, mark);
+      const bool is_committed =
+          mark != StepMark::kNone || is_commit_step(step, options_.commit_interval, options_.final_step);
+      if (options_.on_step_end) {
+        CommitRecord results{.step = step, .previous_step = step - 1, .patch_count = patches_.size()};
+        results.reductions.assign(commit_.reductions.begin() + earlier_result_count, commit_.reductions.end());
+        options_.on_step_end(results, is_committed);
+      }
+      if (is_committed) report_step(step, mark);
       if (mark == StepMark::kEnd) break;
       std::erase_if(results_, [&](const auto& entry) {
         return entry.second.lifetime == Lifetime::kStep || entry.first.step + kMaxReductionLag <= step;

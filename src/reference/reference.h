@@ -36,6 +36,8 @@ struct ReferenceOptions {
   bool needs_kept_records = false;  ///< Adds the steps of keep_step and end_run to those.
   /// Called for each commit step. The records are in patch order and have all their chunks.
   std::function<void(const CommitRecord&, const std::vector<PatchRecord>&)> on_step;
+  /// Called for every step, before on_step. Gets a record without digest and size, and whether it is committed.
+  std::function<void(const CommitRecord&, bool)> on_step_end;
 };
 
 /// Throws Error that names the task if application code throws, or if no task can run although the step is unfinished.

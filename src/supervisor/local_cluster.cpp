@@ -15,6 +15,7 @@
 #include <set>
 
 #include "client/endpoint_file.h"
+#include "client/native_text.h"
 #include "client/stored_cluster.h"
 #include "consensus/disk_label.h"
 #include "consensus/replicated_state.h"
@@ -168,11 +169,14 @@ LocalCluster::~LocalCluster() {
 void LocalCluster::write_cluster_file(const std::filesystem::path& path) const {
   Json content = {{"nodes", Json::array()}, {"draining_nodes", Json::array()}};
   for (const LocalNode& node : nodes_) {
-    content[node.is_draining ? "draining_nodes" : "nodes"].push_back({{"name", node.name},
-                                                                      {"pid", node.pid},
-                                                                      {"address", node.address},
-                                                                      {"data_dir", node.data_directory},
-                                                                      {"argv", node.argv}});
+    Json argv = Json::array();
+    for (const std::string& argument : node.argv) argv.push_back(Json(encode_native_text(argument)));
+    content[node.is_draining ? "draining_nodes" : "nodes"].push_back(
+        {{"name", node.name},
+         {"pid", node.pid},
+         {"address", node.address},
+         {"data_dir", Json(encode_native_text(node.data_directory))},
+         {"argv", argv}});
   }
   write_text_file(path, content.dump(2) + "\n");
 }

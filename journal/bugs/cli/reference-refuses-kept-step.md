@@ -7,6 +7,9 @@ with 1, and says that it "is not a committed step". The step of `end_run` is ref
 
 **Cause.** `check_outputs` decides before the run, by `is_commit_step`, which knows only the interval and the final step.
 
-**Open.**
+**Fix.** Whether a step is committed is now decided when it ends.
 
-**Test.** `test_export_step_accepts_a_kept_step_between_commits`, expected to fail.
+**Cost.** A step that is not committed is refused only when the computation reaches it.
+
+**Test.** `test_export_step_accepts_a_kept_step_between_commits`, `test_export_step_refuses_a_step_that_is_not_committed` and
+`test_reference_exports_a_kept_step_by_its_number`.

@@ -9,6 +9,11 @@ for their timeout, by default 600 s, and failed. The manual says that a client t
 cache. Without directories, `poll_without_nodes` reads nothing, and `read_step_from_any_source` looks for the archive in
 an empty reply.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `Cluster` and the client cache keep the archive's path. While no node answers, the archive serves as the directory,
+if it shows an end that cannot be that of a former invocation: at the final step, or after the step that the client has
+seen. Using any archive was rejected, because an unreachable run would look finished, and `series` would be short.
 
-**Test.** `test_consumer_finds_the_archive_after_the_nodes_have_exited`, which is expected to fail.
+**Cost.** While no node answers, such a client reads the archive's metadata, and so waits if that file system hangs.
+
+**Test.** `test_consumer_finds_the_archive_after_the_nodes_have_exited` and
+`test_python_consumer_reads_its_steps_from_the_archive`.

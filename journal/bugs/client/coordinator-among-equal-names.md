@@ -8,6 +8,6 @@ distinct names, they agreed in all 8.
 last member with that name. `update_to_newest_status` takes the first, so by the code it may accept a lagging node's
 step as the newest.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `RunStatus` also has the coordinator's id, which decides among equal names. That changes the wire format.
 
-**Test.** `test_status_gives_the_coordinator_among_nodes_with_equal_names`, which is expected to fail.
+**Test.** `test_status_gives_the_coordinator_among_nodes_with_equal_names`.

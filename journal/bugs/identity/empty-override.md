@@ -7,6 +7,9 @@ value is refused, and every other option does so.
 **Cause.** The common check sees the whole text `KEY=`, which is not empty. `Parameters` then takes the value for an
 empty string. `--set 'KEY=""'` can already say that on purpose.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `KEY=` is refused for `import.path` and the keys of `get_file`. Refusing it for every key was rejected: the shell
+also turns `--set import.variables.metric=""` into that, where the empty value is the documented one.
 
-**Test.** `test_empty_override_does_not_turn_the_import_off`, which is expected to fail.
+**Cost.** A script that turns a file off has to write `--set 'KEY=""'`.
+
+**Test.** `test_empty_override_does_not_turn_the_import_off`.

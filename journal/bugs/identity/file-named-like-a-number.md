@@ -7,6 +7,7 @@ time. After that file was changed, a resume exited with 0, and so continued the 
 **Cause.** The configuration has only strings. `is_file_parameter` guesses from the text which of them came from
 `get_string`, and skips all that read as a number or a boolean.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `get_string` declares its key as text, and the guess remains only for other entries of the configuration. A
+resume checks every file that the first start has recorded. It costs nothing.
 
-**Test.** `test_resume_refuses_a_changed_file_whatever_its_name_is`, which is expected to fail.
+**Test.** `test_resume_refuses_a_changed_file_whatever_its_name_is`.

@@ -6,6 +6,6 @@ with 40 steps per second, 7 of 8 scrapes gave a negative one, down to -55 steps.
 **Cause.** `write_totals` takes the computed step from the counters, which are summed every 1 to 3 s, and `write_status`
 takes the node's current committed step. The timeline and the trace service use the maximum of both.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The metric is the maximum of both too. A lag that is shorter than the age of the counters still shows as 0.
 
-**Test.** `test_computed_step_metric_is_not_behind_the_committed_step`, which is expected to fail.
+**Test.** `test_computed_step_metric_is_not_behind_the_committed_step`.

@@ -5,6 +5,6 @@ row. The manual promises the steps before the failure, which the interval 1 give
 
 **Cause.** `SeriesTable` gets only commits. `ReferenceRun` discards the results that it has collected for the next one.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `ReferenceRun` passes on the results at the end of every step, and the series takes those. It costs nothing.
 
-**Test.** `test_series_of_a_failed_reference_has_the_steps_after_the_last_commit`, which is expected to fail.
+**Test.** `test_series_of_a_failed_reference_has_the_steps_after_the_last_commit`.
