@@ -20,6 +20,7 @@ SimulationBase create_simulation(nudge::Parameters& input) {
                              .refined_axes = {true, input.get_boolean("refines_y", true), true}});
   const Field density = simulation.add_field("density", {.halo_width = 1});
   const Field momentum = simulation.add_field("momentum", {.component_count = 2});
+  if (input.get_boolean("has_neutrals", false)) simulation.add_field("neutrals");
   const Scalar time = simulation.add_scalar("time");
   if (const double value = input.get_number("fill", 0); value != 0) {
     simulation.set_initializer([=](Region& region) {

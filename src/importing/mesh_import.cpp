@@ -21,6 +21,8 @@ namespace {
 /// The solvers add these. They start at zero.
 bool is_guess_field(const FieldSpec& field) { return field.name.starts_with("guess_correction_"); }
 
+bool is_imported_by_default(const FieldSpec& field) { return !field.face_axis && !is_guess_field(field); }
+
 /// Values of several variables on the same cells.
 struct ValueBuffer {
   ValueBuffer(std::size_t variable_count, const Box& cells) : values(variable_count * cells.count_indices()) {
@@ -227,7 +229,7 @@ class MatchedFile {
       try {
         if (const auto entry = variables.find(spec.name); entry != variables.end()) {
           if (!entry->second.empty()) open_components(field, absl::StrSplit(entry->second, ','));
-        } else if (!spec.face_axis && !is_guess_field(spec)) {
+        } else if (is_imported_by_default(spec)) {
           for (int component = 0; component < spec.component_count; ++component)
             add_component(field, component, file_->open_exported_variable(program_.fields, field, component));
         }
@@ -296,6 +298,11 @@ class FileImport final : public InitialData {
         throw_error("the import names variables for '{}', which is no persistent field and no scalar", name);
       }
     }
+  }
+  [[nodiscard]] bool imports_field(Field field) const override {
+    const FieldSpec& spec = program_.fields[field.index];
+    const auto entry = options_.variables.find(spec.name);
+    return entry == options_.variables.end() ? is_imported_by_default(spec) : !entry->second.empty();
   }
   [[nodiscard]] std::string describe_options() const override {
     return fmt::format("selection '{}', variables {}", options_.selection, options_.variables);

@@ -110,7 +110,7 @@ class FieldData final : public PatchData {
     }
   }
 
-  /// Fields match by name. The initializer sets the new ones.
+  /// Fields match by name. The initializer and the import set the new ones.
   [[nodiscard]] DataConversion plan_conversion(const Configuration& former) const override {
     const StoredIndices former_fields = find_stored_indices(former, "amr.field.");
     std::vector<Field> new_fields;
@@ -124,9 +124,14 @@ class FieldData final : public PatchData {
         moves.emplace_back(get_current_block({static_cast<std::uint32_t>(match->second)}), get_current_block(field));
       }
     }
-    return [=](PatchEditor& former_patch, const EditedPatch& patch) {
+    const bool needs_import = program_.initial_data && std::ranges::any_of(new_fields, [this](Field field) {
+                                return program_.initial_data->imports_field(field);
+                              });
+    return [=, this](PatchEditor& former_patch, const EditedPatch& patch) {
       if (!new_fields.empty()) {
         run_initializer(patch.stage, patch.blocks);
+        PatchStage import_stage = patch.stage;  // Takes the file's scalars.
+        if (needs_import) program_.initial_data->read_patch(import_stage, patch.blocks);
         check_finite_fields(patch.stage, patch.blocks, new_fields, "the initializer");
       }
       for (const auto& [source, target] : moves)

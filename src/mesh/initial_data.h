@@ -5,6 +5,7 @@
 
 #include "mesh/numbering.h"
 #include "nudge/core.h"
+#include "nudge/mesh_types.h"
 
 namespace nudge::mesh {
 
@@ -15,10 +16,12 @@ class InitialData {
  public:
   virtual ~InitialData() = default;
 
-  // These two do not need the file.
+  // These three do not need the file.
   virtual void check_program() const = 0;
   /// What determines the initial state, apart from the file's content.
   [[nodiscard]] virtual std::string describe_options() const = 0;
+  /// False if the persistent `field` is left to the initializer.
+  [[nodiscard]] virtual bool imports_field(Field field) const = 0;
 
   /// See Application::check_initial_data.
   [[nodiscard]] virtual std::string get_fingerprint() const = 0;

@@ -6,6 +6,7 @@
 #include "client/protocol.h"
 #include "graph/application_call.h"
 #include "graph/application_scope.h"
+#include "recovery/initial_data_check.h"
 #include "routing/tile_map.h"
 #include "storage/record_tally.h"
 
@@ -142,6 +143,8 @@ void SourceRun::attach_workload(const Workload& workload) {
       throw_error("it has --scale {}, not {}", scale, workload.scale);
     }
     continuation_ = application_->plan_continuation(extract_configuration(get_identity()));
+    if (const auto error = find_initial_data_error(*application_, origin_.step, stored_->get_run().variables))
+      throw Error(*error);
     const auto count = get_identity().find(kInitialPatchCountKey);
     if (count != get_identity().end() && count->second != std::to_string(application_->get_initial_patch_count()))
       throw Error(describe_initial_patch_change(*application_, count->second));
