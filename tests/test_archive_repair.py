@@ -7,8 +7,7 @@ from cluster_harness import SMALL_WORKLOAD, run_nudge
 FINAL_STEP = 6
 
 
-@pytest.mark.parametrize("step", [FINAL_STEP, pytest.param(4, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the end of an invocation checks only the sizes of earlier steps"))])
+@pytest.mark.parametrize("step", [FINAL_STEP, 4])
 def test_finished_run_rewrites_a_corrupt_archived_step_from_the_nodes(step, data_directory, tmp_path):
     location = ["--data-dir", data_directory, "--archive", tmp_path / "archive"]
     command = ["run", SMALL_WORKLOAD, "--nodes", 3, *location, "--keep-last", 5, "--keep-every", 2, "--steps",

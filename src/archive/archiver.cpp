@@ -56,6 +56,7 @@ Archiver::Archiver(StorageContext& context, const ReplicaStore& store, const Arc
 void Archiver::on_view() {
   if (first_epoch_ == Epoch{}) {
     first_epoch_ = context_.view->get_epoch();
+    is_repair_invocation_ = context_.committed_step >= context_.control.get_settings().final_step;
     const RetentionState& retention = context_.retention.get_target_state();
     if (context_.committed_step <= retention.archived || retention.is_kept(context_.committed_step))
       last_keep_time_ = context_.platform.clock.get_time();
@@ -272,6 +273,10 @@ void Archiver::note_end_of_run() {
   // The nodes' disks may not outlive the invocation, so all their kept steps are selected and checked again.
   progress_.scanned_step = std::min(progress_.scanned_step, progress_.released_step);
   check_unreleased_steps();
+  for (const Step step : is_repair_invocation_ ? state_.kept_steps.list_steps() : std::vector<Step>{}) {
+    // A former --keep-last may hold a step beyond its release.
+    if (is_released(step) && context_.retention.is_saved(step)) progress_.unchecked_steps.insert(step);
+  }
   on_retention_change_();
 }
 
@@ -329,8 +334,9 @@ void Archiver::store_step(Step step) {
     finish_job();
   };
   const bool is_last_step = progress_.end_time && step == context_.committed_step;
-  const InspectionDepth depth =
-      is_last_step || step == progress_.damaged_step ? InspectionDepth::kContents : InspectionDepth::kSizes;
+  const InspectionDepth depth = is_last_step || is_repair_invocation_ || step == progress_.damaged_step
+                                    ? InspectionDepth::kContents
+                                    : InspectionDepth::kSizes;
   writer_.store_step(step, state_.kept_steps, depth, on_stored);
 }
 

@@ -129,6 +129,8 @@ class Archiver {
   ClusterSource source_;
   ArchiveWriter writer_;
   ConsumerArchiver consumers_{context_, timeouts_, mounts_};
+  /// The invocation has nothing to compute, so it exists to repair the copies, and those in the archive too.
+  bool is_repair_invocation_ = false;
   Epoch first_epoch_;  ///< Of this incarnation.
   /// When this node last knew the newest step to be kept. Nothing if that was before its start, for an unknown time.
   std::optional<TimePoint> last_keep_time_;

@@ -9,7 +9,7 @@ the data directories are deleted. The same change in the last step was repaired.
 are read at their release, which a finished run never reaches. `describe_repair` gives its advice for every damaged step
 that the nodes can read, wherever the damage is.
 
-**Fix.** None yet: the bug is open. An invocation with nothing to compute could read back every kept step that the nodes
-still hold, as it reads all segments.
+**Fix.** An invocation with nothing to compute reads back every kept step that the nodes still hold, as it reads all
+segments. That costs one read of those steps from the archive.
 
-**Test.** `test_finished_run_rewrites_a_corrupt_archived_step_from_the_nodes`, which is expected to fail for step 4.
+**Test.** `test_finished_run_rewrites_a_corrupt_archived_step_from_the_nodes`.
