@@ -1,14 +1,8 @@
 """A node dies during a drain, so that fewer than 3 members stay."""
 
-import pytest
-
 from cluster_harness import get_status, wait_until
 
-REPAIR_TIMEOUT_S = 20
 
-
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="repair never copies to a draining member, even if only 2 other members remain")
 def test_repair_restores_three_copies_while_a_drain_cannot_complete(start_cluster, processes):
     cluster = start_cluster(4)
     cluster.run.wait_for_lines(5)
@@ -26,4 +20,4 @@ def test_repair_restores_three_copies_while_a_drain_cannot_complete(start_cluste
     cluster.kill_nodes(lost_index)
     wait_until(lambda: lost_name not in list_members() or draining_name not in list_members(), "a member has left")
     wait_until(lambda: draining_name not in list_members() or get_status(*arguments)["min_copies"] == 3,
-               "min_copies is 3, unless the drain has completed before the kill", REPAIR_TIMEOUT_S)
+               "min_copies is 3, unless the drain has completed before the kill")

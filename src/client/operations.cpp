@@ -379,7 +379,12 @@ void request_drain(Cluster& cluster, const std::string& node) {
   reply = repeat_command(cluster, {.kind = CommandKind::kDrainNode, .disk = target.disk}, follow_target);
   track_outcome([&](bool& may_take_effect) {
     may_take_effect = true;
-    while (!has_left && !has_ended(reply.status.state)) {
+    for (bool has_warned = false; !has_left && !has_ended(reply.status.state);) {
+      const std::size_t staying_count = std::ranges::count(reply.members, false, &Member::is_draining);
+      if (staying_count < kMinNodeCount && !std::exchange(has_warned, true)) {
+        print_to_stderr("warning: only {} nodes would remain, so the drain of {} waits until {} do\n", staying_count,
+                        node, kMinNodeCount);
+      }
       std::this_thread::sleep_for(200ms);
       reply = cluster.query_running_cluster(kAllMembers);
       follow_target(reply);

@@ -58,13 +58,15 @@ RepairPlan plan_complete_copies(const View& view, const PlacementRing& ring, con
   PlacementRequest request{complete, hash_segment_id(order.segment), [&](Rank rank) {
                              const Member& member = view.get_members()[rank];
                              const bool is_usable = is_complete(rank) || std::ranges::count(unwritable, member.id) == 0;
-                             if (!is_usable || member.is_draining) return Suitability::kUnwritable;
+                             if (!is_usable) return Suitability::kUnwritable;
+                             if (member.is_draining) return Suitability::kDraining;
                              return member.is_degraded() && !is_complete(rank) ? Suitability::kSlow
                                                                                : Suitability::kPreferred;
                            }};
   std::ranges::copy(incomplete, std::back_inserter(request.first_choices));
   const std::vector<Rank> replicas = ring.choose_replicas(request);
   const auto is_replica = [&](Rank rank) { return std::ranges::count(replicas, rank) != 0; };
+  const auto is_draining = [&](Rank rank) { return view.get_members()[rank].is_draining; };
 
   std::vector<Rank> targets;
   std::ranges::remove_copy_if(replicas, std::back_inserter(targets), is_complete);
@@ -75,7 +77,8 @@ RepairPlan plan_complete_copies(const View& view, const PlacementRing& ring, con
       count_missing_bytes(merge_extents(std::move(available), order.end_offset)) == 0 ? 1 : 0;
   RepairPlan plan{.copy_count = std::clamp<std::uint32_t>(complete.size(), min_count, kReplicaCount),
                   .domain_count = std::max(count_failure_domains(view, complete), min_count),
-                  .needs_repair = !targets.empty() || replicas.size() < kReplicaCount};
+                  .needs_repair = !targets.empty() || replicas.size() < kReplicaCount ||
+                                  std::ranges::any_of(replicas, is_draining)};
   for (const Rank target : targets) {
     order.target = view.get_id(target);
     order.target_extents = copies.contains(target) ? copies.at(target).intact_extents : std::vector<Extent>();

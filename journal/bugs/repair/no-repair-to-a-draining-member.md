@@ -8,6 +8,7 @@ until the run was stopped. Without the drain, repair restored 3 copies within 3 
 that stay gets no target. Writers rate it as `kDraining`, and use it as a last resort. The drain cannot complete with 2
 members that stay, and no command cancels it.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Repair uses a draining member as a last resort too. A segment that needs such a copy counts as unrepaired, so the
+drain still waits for a third member that stays, and `drain` warns of that. It costs nothing otherwise.
 
-**Test.** `test_repair_restores_three_copies_while_a_drain_cannot_complete`, which is expected to fail.
+**Test.** `test_repair_restores_three_copies_while_a_drain_cannot_complete`.
