@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from cluster_harness import SMALL_WORKLOAD, run_nudge
 
 RUN_ARGUMENTS = ["run", SMALL_WORKLOAD, "--scale", 3, "--cost-scale", 0]
@@ -17,8 +15,6 @@ def test_archive_path_leaves_a_symbolic_link_as_the_kernel_does(data_directory, 
     assert run_nudge("list-steps", "--archive", archive).stdout == "4 archive\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="every subdirectory of --data-dir is read, and a second archive among them is refused")
 def test_copy_with_an_inner_archive_resumes_with_its_own_archive(data_directory, tmp_path):
     run_nudge(*RUN_ARGUMENTS, "--nodes", 3, "--data-dir", data_directory, "--steps", 4, "--archive",
               data_directory / "archive")
@@ -35,8 +31,6 @@ def test_prune_of_a_name_in_brackets_leaves_the_other_directory(tmp_path, monkey
     assert run_nudge("list-steps", "--data-dir", "cluster").stdout == "1 nodes\n2 nodes\n3 nodes\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="`verify` reads the directory of a drained node, which `run` never repairs")
 def test_verify_passes_after_the_advised_repair_with_a_drained_directory(start_cluster, data_directory):
     cluster = start_cluster(4)
     cluster.run.wait_for_lines(5)

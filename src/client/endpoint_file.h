@@ -10,6 +10,9 @@
 
 namespace nudge {
 
+/// Marks a data directory whose copies are all on other nodes.
+inline constexpr const char* kDrainedFileName = "drained";
+
 struct Endpoints {
   std::vector<Address> addresses;
   std::filesystem::path secret_file;

@@ -36,6 +36,8 @@ bool is_archive_part_directory(const std::filesystem::path& directory) {
          directory.filename().string().starts_with(kManifestPrefix);
 }
 
+bool is_drained_directory(const std::filesystem::path& directory) { return exists(directory / kDrainedFileName); }
+
 /// The last step of any commit file, if `runs` has an intact log of each voter of `latest`. Otherwise its last commit.
 Step find_last_replicated_step(const std::vector<StoredRun>& runs, const StoredRun& latest) {
   const bool has_all_voter_logs = std::ranges::all_of(latest.servers, [&](const Server& server) {
@@ -86,15 +88,14 @@ bool has_outdated_outcome(const StoredRun& run) {
 
 StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories, std::optional<Step> needed_step)
     : directories_(directories), needed_step_(needed_step) {
-  for (const std::filesystem::path& directory : expand_directories(directories)) {
-    if (!is_archive_part_directory(directory)) add_directory(directory);
-  }
+  std::vector<ArchiveCandidate> archives = open_directories();
   run_ = read_latest_run(node_disks_, node_directories_, replicated_step_);
   if (run_) {
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
     logged_archive_state_ = parse_archive_state(run_->variables);
   }
+  select_archive(std::move(archives));
   if (archive_ == nullptr) return;
   if (needed_step) skip_unreadable_manifests(*needed_step);
   const Step archived_step = archived_steps_.back();
@@ -148,22 +149,49 @@ StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& ide
       *final_step};
 }
 
-void StoredCluster::add_directory(const std::filesystem::path& directory) {
-  Disk& disk =
-      *disks_.emplace_back(open_directory_read_only(directory, [read_error = read_error_](const std::string& message) {
-        static std::mutex mutex;
-        const std::lock_guard lock(mutex);
-        if (read_error->empty()) *read_error = message;
-      }));
-  if (std::vector<Step> steps = list_archived_steps(disk); !steps.empty()) {
-    if (archive_ != nullptr) throw_error("{} is a second archive: give one at a time", directory.string());
-    archive_ = &disk;
-    archive_directory_ = directory;
-    archived_steps_ = std::move(steps);
-    return;
+std::vector<StoredCluster::ArchiveCandidate> StoredCluster::open_directories() {
+  const auto record_error = [read_error = read_error_](const std::string& message) {
+    static std::mutex mutex;
+    const std::lock_guard lock(mutex);
+    if (read_error->empty()) *read_error = message;
+  };
+  std::vector<ArchiveCandidate> candidates;
+  for (const std::filesystem::path& directory : expand_directories(directories_)) {
+    if (is_archive_part_directory(directory)) continue;
+    Disk& disk = *disks_.emplace_back(open_directory_read_only(directory, record_error));
+    if (std::vector<Step> steps = list_archived_steps(disk); !steps.empty()) {
+      candidates.push_back({&disk, directory, std::move(steps)});
+    } else {
+      node_disks_.push_back(&disk);
+      node_directories_.push_back(directory);
+    }
   }
-  node_disks_.push_back(&disk);
-  node_directories_.push_back(directory);
+  return candidates;
+}
+
+void StoredCluster::select_archive(std::vector<ArchiveCandidate> candidates) {
+  const auto is_given = [this](const ArchiveCandidate& candidate) {
+    return std::ranges::any_of(directories_, [&](const auto& path) { return canonical(path) == candidate.directory; });
+  };
+  const bool has_given_archive = std::ranges::any_of(candidates, is_given);
+  // The directory may have been copied or moved together with its archive, so only the last component is compared.
+  const std::filesystem::path stored_path = run_ ? get_archive_directory(run_->variables) : "";
+  const auto is_stored = [&](const ArchiveCandidate& candidate) {
+    return candidate.directory.filename() == stored_path.filename();
+  };
+  std::error_code error;
+  const bool has_stored_archive = std::ranges::any_of(candidates, is_stored) ||
+                                  (!stored_path.empty() && exists(stored_path / kArchiveIdentityName, error));
+  std::erase_if(candidates, [&](const ArchiveCandidate& candidate) {
+    if (has_given_archive) return !is_given(candidate);
+    return has_stored_archive && !is_stored(candidate) && !equivalent(stored_path, candidate.directory, error);
+  });
+  if (candidates.empty()) return;
+  if (candidates.size() > 1)
+    throw_error("{} is a second archive: give one at a time", candidates.back().directory.string());
+  archive_ = candidates.front().disk;
+  archive_directory_ = candidates.front().directory;
+  archived_steps_ = std::move(candidates.front().steps);
 }
 
 const StoredRun& StoredCluster::get_run() const {
@@ -368,6 +396,14 @@ StoredCopyCount StoredCluster::count_listed_copies() {
 std::optional<StepVerification> StoredCluster::verify_on_nodes(const CommitRecord& commit, const Shard& shard) {
   if (!is_saved_on_nodes(commit.step)) return std::nullopt;
   StepVerification result = open_reader(node_reader_, node_disks_).verify_step(commit, shard);
+  if (result.corrupt_copy_count > 0 && std::ranges::any_of(node_directories_, is_drained_directory)) {
+    std::vector<Disk*> disks;
+    for (std::size_t index = 0; index < node_disks_.size(); ++index) {
+      if (!is_drained_directory(node_directories_[index])) disks.push_back(node_disks_[index]);
+    }
+    const StepVerification undrained = open_reader(undrained_reader_, disks).verify_step(commit, shard);
+    if (undrained.min_copies >= kReplicaCount) result = undrained;
+  }
   result.min_copies = count_commit_copies(commit.step, result.min_copies);
   if (result.min_copies == 0 && result.loss.empty()) result.loss = "only the archive has its commit record";
   return result;
@@ -480,6 +516,7 @@ std::vector<std::string> StoredCluster::list_archive_warnings() const {
 std::vector<std::string> StoredCluster::list_corrupt_control_files() const {
   std::vector<std::string> paths;
   for (std::size_t index = 0; index < node_disks_.size(); ++index) {
+    if (node_disks_.size() > kReplicaCount && is_drained_directory(node_directories_[index])) continue;
     for (const std::string& name : find_corrupt_control_files(*node_disks_[index])) {
       paths.push_back(node_directories_[index] / name);
     }

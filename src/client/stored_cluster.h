@@ -70,7 +70,8 @@ class StoredCluster {
 
   /// Of all steps saved on the nodes' disks, and of the last step if only the archive has it. Reads no chunk.
   [[nodiscard]] StoredCopyCount count_copies();
-  /// Reads every copy on the nodes' disks. Nothing if the step is not saved there.
+  /// Reads every copy on the nodes' disks. Nothing if the step is not saved there. Damage on the disks of drained
+  /// nodes, which nothing repairs, counts only if the others lack copies.
   [[nodiscard]] std::optional<StepVerification> verify_on_nodes(const CommitRecord& commit, const Shard& shard = {});
   /// Nothing if the step is not archived.
   [[nodiscard]] std::optional<StepVerification> verify_in_archive(const CommitRecord& commit, const Shard& shard = {});
@@ -101,10 +102,19 @@ class StoredCluster {
     Step final_step;
   };
 
+  struct ArchiveCandidate {
+    Disk* disk;
+    std::filesystem::path directory;
+    std::vector<Step> steps;
+  };
+
   [[nodiscard]] ArchiveEnd read_archive_end(const RunIdentity& identity, const Variables& variables) const;
   [[nodiscard]] StoredCopyCount count_listed_copies();
   void skip_unreadable_manifests(Step needed_step);
-  void add_directory(const std::filesystem::path& directory);
+  /// Returns the archives among the directories, and adds the others as those of nodes.
+  [[nodiscard]] std::vector<ArchiveCandidate> open_directories();
+  /// An archive that was only found in a given directory yields to a given one, and to the run's --archive setting.
+  void select_archive(std::vector<ArchiveCandidate> candidates);
   [[nodiscard]] OfflineReader& open_combined_reader();
   [[nodiscard]] bool is_archived(Step step) const;
   /// On the nodes' disks, at most `max_count`. An unacknowledged commit lacks no copy.
@@ -131,6 +141,7 @@ class StoredCluster {
   StepSet restored_steps_;  ///< See list_restored_steps.
   std::optional<StoredCommitCounter> commit_counter_;
   std::optional<OfflineReader> node_reader_;
+  std::optional<OfflineReader> undrained_reader_;
   std::optional<OfflineReader> archive_reader_;
   std::optional<OfflineReader> combined_reader_;
 };

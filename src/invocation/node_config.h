@@ -12,8 +12,6 @@ namespace nudge {
 
 /// Files in a node's data directory.
 inline constexpr const char* kLogFileName = "node.log";
-/// Marks a directory whose copies are all on other nodes.
-inline constexpr const char* kDrainedFileName = "drained";
 /// Under Slurm, has the last step once the run has ended and the archive needs no more nodes. campaign.sbatch reads it.
 inline constexpr const char* kEndedFileName = "ended";
 inline constexpr const char* kCrashReportFileName = "crash-report";

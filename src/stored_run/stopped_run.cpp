@@ -97,7 +97,8 @@ StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directorie
     is_loss_possible_ = may_lack_newest_step(*log.state);
   }
   std::vector<std::filesystem::path> paths = data_directories;
-  if (!archive_directory.empty()) paths.push_back(archive_directory);
+  has_given_archive_ = !archive_directory.empty();
+  if (has_given_archive_) paths.push_back(archive_directory);
   if (paths.empty()) throw_error("give --data-dir, --archive or --connect");
   if (directories_.empty() && !data_directories.empty())
     throw_error("{} has no data directory of a run", paths.front().string());
@@ -129,7 +130,8 @@ Step StoppedRun::get_logged_step() const {
 
 void StoppedRun::check_newest_step() {
   const Step step = get_logged_step();
-  if (std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
+  // `prune` reads the newest step of that archive itself.
+  if (has_given_archive_ && std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
   const bool has_copy_of_each_record = directories_.size() + kReplicaCount > member_count_;
   if (!has_copy_of_each_record && !is_loss_possible_) return;
   // The nodes lack the newest step only if the run has continued from it in an archive.

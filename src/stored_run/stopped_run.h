@@ -35,6 +35,7 @@ class StoppedRun {
   std::vector<std::filesystem::path> directories_;
   std::deque<EndpointFile> locks_;
   std::size_t member_count_ = kMinNodeCount;
+  bool has_given_archive_ = false;
   bool is_loss_possible_ = false;  ///< See may_lack_newest_step.
   std::unique_ptr<StoredCluster> stored_;
   StatusReply status_;

@@ -8,6 +8,8 @@ copy was refused at once.
 **Cause.** `StoredCluster` opens every subdirectory of a given directory, and takes each one with a manifest for the
 run's archive, whatever the run's setting names. `run` passes it the data directory and the archive at its end.
 
-**Fix.** None yet: the bug is open.
+**Fix.** An archive that is given itself takes precedence over those in subdirectories. Among those, the one with the name of
+the run's setting does, and none counts if the run has its archive elsewhere under another name. The whole path cannot be
+compared, because a copied directory still has the original's.
 
-**Test.** `test_copy_with_an_inner_archive_resumes_with_its_own_archive`, which is expected to fail.
+**Test.** `test_copy_with_an_inner_archive_resumes_with_its_own_archive`.

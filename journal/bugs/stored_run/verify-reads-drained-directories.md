@@ -7,6 +7,7 @@ exited with 0, and `verify` failed as before. The same change in a member's dire
 **Cause.** `run` omits the directories that have the file `drained`, but `StoredCluster` reads them. So `verify` reports
 damage that nothing repairs. By the code, it also counts copies there, which no node of the run reads.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Corruption in a drained directory counts only if the other directories have fewer than 3 intact copies of the
+step. Its intact copies still count, since an offline reader can use them. A step with a corrupt copy is read twice.
 
-**Test.** `test_verify_passes_after_the_advised_repair_with_a_drained_directory`, which is expected to fail.
+**Test.** `test_verify_passes_after_the_advised_repair_with_a_drained_directory`.
