@@ -34,6 +34,8 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
   // An input that the run's identity lacks.
   const char* hidden_source = std::getenv("CHANGING_APPLICATION_SOURCE");
   const double source_factor = hidden_source != nullptr ? std::stod(hidden_source) : 1e-6;
+  const char* hidden_end_time = std::getenv("CHANGING_APPLICATION_END_TIME");
+  const double end_time = hidden_end_time != nullptr ? std::stod(hidden_end_time) : -1;
 
   simulation.set_initializer([=](Region& region) {
     const PatchGeometry geometry = region.get_geometry();
@@ -70,7 +72,10 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
         })
         .awaits(marker);
   }
-  simulation.add_control([=](Control& control) { control.set_scalar(time, control.get_scalar(time) + 0.5); });
+  simulation.add_control([=](Control& control) {
+    control.set_scalar(time, control.get_scalar(time) + 0.5);
+    if (control.get_scalar(time) == end_time) control.end_run();
+  });
   return simulation;
 }
 

@@ -123,3 +123,49 @@ def test_cluster_recomputes_a_step(run_directory, tmp_path, location, step, expe
 def test_cluster_refuses_another_recomputation(run_directory, tmp_path, step, options, expected_message):
     result = recompute_on_cluster(run_directory / "archive", step, tmp_path, *options, expected_code=1)
     assert expected_message in result.stderr
+
+
+def test_an_earlier_end_of_the_run_is_a_difference(run_directory, tmp_path, monkeypatch):
+    monkeypatch.setenv("CHANGING_APPLICATION_END_TIME", "5.5")
+    source = run_directory / "archive"
+    error = recompute_step(source, 10, tmp_path / "step", *OVERRIDES, expected_code=1).stderr
+    assert "calls end_run, but step 12 is committed" in error and not (tmp_path / "step").exists()
+    error = recompute_on_cluster(source, 10, tmp_path, expected_code=1).stderr
+    assert "calls end_run, but step 12 is committed" in error
+
+
+def test_cluster_refuses_the_data_directory_of_its_source(run_directory, tmp_path):
+    shutil.copytree(run_directory / "cluster", tmp_path / "cluster")
+    control_files = {path: path.read_bytes() for path in (tmp_path / "cluster").glob("*/control.log")}
+    error = recompute_on_cluster(run_directory / "archive", 4, tmp_path, expected_code=1).stderr
+    assert "without --recompute" in error
+    assert control_files and all(path.read_bytes() == content for path, content in control_files.items())
+
+
+def test_cluster_resumes_only_the_same_recomputation(run_directory, tmp_path):
+    source = run_directory / "archive"
+    recompute_on_cluster(source, 14, tmp_path)
+    for _ in ["with the data directory", "with only the archive"]:
+        assert "computes step 14" in recompute_on_cluster(source, 13, tmp_path, expected_code=1).stderr
+        recompute_on_cluster(source, 14, tmp_path)
+        shutil.rmtree(tmp_path / "cluster")
+
+
+def test_cluster_resumes_after_its_first_step_was_pruned_from_the_source(tmp_path):
+    source = tmp_path / "source"
+    run_program(PROGRAM, "run", *OVERRIDES, "--nodes", 3, "--steps", 20, "--keep-last", 1, "--keep-every", 5,
+                "--data-dir", source)
+    recompute_on_cluster(source, 18, tmp_path)
+    run_program(PROGRAM, "prune", "--data-dir", source, "--keep-every", 10)
+    recompute_on_cluster(source, 18, tmp_path)
+
+
+def test_directories_without_a_majority_of_the_voters_suffice(start_cluster, data_directory, tmp_path):
+    cluster = start_cluster(4, "--keep-last", 2, "--keep-every", 4)
+    cluster.run.wait_for_lines(30)
+    cluster.kill_nodes(0, 1, 2, 3)
+    cluster.run.process.kill()
+    cluster.run.process.wait()
+    run_nudge("export", "--data-dir", data_directory / "n00", data_directory / "n01", "--step", 6, "--recompute",
+              "--workload", SMALL_WORKLOAD, "--output", tmp_path / "step")
+    assert (tmp_path / "step").read_bytes() == export_reference(SMALL_WORKLOAD, 3, 6, tmp_path / "expected")

@@ -19,7 +19,7 @@ constexpr std::uint32_t kManifestVersion = 2;
 constexpr std::array kArchivedVariablePrefixes{
     kSettingVariables.prefix,   kPruneVariables.prefix,     kRetentionVariable.key,         kOriginVariable.key,
     kInputFileVariables.prefix, "storage/commit_intervals", kFormerArchiveStepVariable.key, kCampaignVariable.key,
-    kEndRunVariable.key,        "application/initial_data"};
+    kEndRunVariable.key,        "application/initial_data", "recomputation/request"};
 /// Higher than that of any copy on a node, which is faster to read.
 constexpr std::uint8_t kArchiveCopyIndex = 255;
 

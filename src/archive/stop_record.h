@@ -19,7 +19,8 @@ struct StopRecord {
   /// Takes the last step of either record, the variables of the later log, and the end steps of both. Ignores a
   /// record of an earlier generation of the log.
   void merge_record(const StopRecord& other);
-  NUDGE_FIELDS(position, status, settings, variables, commits)
+  NUDGE_FIELDS(position, status.state, status.reason, status.committed_step, status.coordinator, settings, variables,
+               commits)
 };
 
 struct StopRecordFile {

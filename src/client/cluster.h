@@ -62,7 +62,9 @@ class Cluster {
   PollResult poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit);
   /// Passes the commits from `first_step` up to the last one at the time of the call.
   void read_commits(Step first_step, const CommitConsumer& consume_commit);
-  [[nodiscard]] std::vector<SavedStep> list_saved_steps();
+  /// With `needed_step`, the directories of a minority suffice if they have committed it. Later steps may then be
+  /// missing.
+  [[nodiscard]] std::vector<SavedStep> list_saved_steps(std::optional<Step> needed_step = {});
   void read_step(Step step, const std::function<void(const PatchRecord&)>& consume_record,
                  const RecordSelection& selection = {});
   /// Reports progress in reading steps. After the end of the run, all nodes wait for a client that does so.

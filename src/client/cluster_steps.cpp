@@ -246,7 +246,7 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
   if (is_reading) check_end_is_current(stored);
 }
 
-std::vector<SavedStep> Cluster::list_saved_steps() {
+std::vector<SavedStep> Cluster::list_saved_steps(std::optional<Step> needed_step) {
   try {
     const StatusReply reply = query_current_cluster();
     const Step committed_step = reply.status.committed_step;
@@ -259,8 +259,8 @@ std::vector<SavedStep> Cluster::list_saved_steps() {
     if (!are_directories_current()) throw;
   }
   const StoredCluster stored = open_directories();
-  check_end_is_current(stored);
   const StoredRun& run = stored.get_run();
+  if (!needed_step || *needed_step > run.committed_step) check_end_is_current(stored);
   return merge_saved_steps(
       list_steps_on_nodes(
           {run.settings, run.variables, stored.get_node_step()}, stored.get_node_step(),

@@ -91,7 +91,8 @@ std::vector<Member> change_members(const std::vector<Member>& members, const Cha
 }
 
 void finish_at_final_step(ReplicatedState& state) {
-  if (state.outcome == Outcome::kNone && state.committed_step >= state.settings.final_step) {
+  if (state.outcome == Outcome::kNone && state.committed_step >= state.settings.final_step &&
+      !state.recovery_point.recomputation) {
     state.outcome = Outcome::kFinished;
   }
 }
@@ -158,12 +159,16 @@ void apply_command(ReplicatedState& state, const SetVariable& command) {
   set_or_erase(state.variables, command.key, command.value);
 }
 void apply_command(ReplicatedState& state, const SetCheckpoint& command) {
-  state.recovery_point.checkpoint = command.checkpoint;
-  if (command.checkpoint.step == state.committed_step) state.recovery_point.clear();
+  state.recovery_point.advance_checkpoint(command.checkpoint, state.variables);
+  if (command.checkpoint.step == state.committed_step) {
+    state.recovery_point.clear();
+    finish_at_final_step(state);
+  }
   // The members release the steps before a checkpoint, as those before a commit.
   state.commit_epoch = state.epoch;
 }
 void apply_command(ReplicatedState& state, const Rewind& command) {
+  state.recovery_point.discard_unverified_checkpoint(state.variables);
   state.recovery_point = command.point;
   state.recovery_point.rewind_epoch = state.epoch;
 }

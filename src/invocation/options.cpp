@@ -10,6 +10,7 @@
 #include "platform/linux_process.h"
 #include "platform/memory_limit.h"
 #include "recovery/recomputation.h"
+#include "recovery/recomputation_request.h"
 #include "storage/segment_format.h"
 
 namespace nudge {
@@ -120,7 +121,7 @@ NodeOptions build_node_options(const RunOptions& options, const Workload& worklo
   if (const std::vector<CommitRecord>& commits = options.recomputation.commits; !commits.empty()) {
     node.control.check_commit = std::bind_front(compare_with_history, commits);
     // A node without the option would not check the commits that it proposes.
-    node.control.invocation_identity["--recompute"] = format_hex(commits.back().digest);
+    node.control.invocation_identity[kRecomputationIdentityKey] = options.recomputation.request;
   }
   node.control.input_file_variables = identity.input_file_variables;
   node.control.settings = {.final_step = workload.final_step,

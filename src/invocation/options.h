@@ -40,6 +40,7 @@ struct RecomputationOptions {
   std::optional<std::uint64_t> step;
   SourceOptions source;               ///< As given, while RunOptions::source becomes the state to start from.
   std::vector<CommitRecord> commits;  ///< Of the source, which the run must reproduce. Ascending.
+  std::string request;                ///< See format_recomputation_request.
 };
 
 /// How nodes compute it. For `run`, `node` and `simulate`.

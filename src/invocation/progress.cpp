@@ -97,7 +97,8 @@ ExitCode get_exit_code(const RunStatus& status, Step final_step) {
   if (status.state == RunState::kFailed) return ExitCode::kFailed;
   // A stop has a reason. A run that end_run has finished before `final_step` has none.
   const bool is_complete = status.state == RunState::kFinished && status.reason.empty();
-  return is_complete || status.committed_step >= final_step ? ExitCode::kFinished : ExitCode::kResumable;
+  return is_complete || (status.committed_step >= final_step && !status.recomputed_step) ? ExitCode::kFinished
+                                                                                         : ExitCode::kResumable;
 }
 
 std::string format_outcome(const RunStatus& status, Step final_step) {

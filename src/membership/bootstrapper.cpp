@@ -126,6 +126,9 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
     if (joiner->has_commits) run_holder_name_ = joiner->member.name;
   }
   update_growth_time(joiners);
+  // All members may be restarting, as after a Rewind. A missing quorum is then no reason for `nudge recover`.
+  if (options_.has_been_member && former.empty() && !has_quorum_ && now < founding_time_ + get_startup_timeout())
+    return announce_formation("waiting for the other nodes after a restart");
   if (joiners.size() < kMinNodeCount) return announce_pause(describe_shortage(joiners, former));
   const JoinRequest* self = joiners_.find_joiner(messenger_.get_self());
   const bool has_been_member = !former.empty() || (self != nullptr && self->member_epoch != Epoch{});
@@ -252,15 +255,28 @@ bool Bootstrapper::is_startup_over() const {
   const bool is_nearly_complete =
       joiners_.get_size() < expected_count && 50 * joiners_.get_size() >= 49 * expected_count;
   return platform_.clock.get_time() - growth_time_ >=
-         (is_nearly_complete ? 2 * options_.timeouts.startup / 5
-                             : options_.timeouts.startup + 4 * options_.timeouts.get_scale_margin(expected_count));
+         (is_nearly_complete ? 2 * options_.timeouts.startup / 5 : get_startup_timeout());
+}
+
+Duration Bootstrapper::get_startup_timeout() const {
+  return options_.timeouts.startup + 4 * options_.timeouts.get_scale_margin(options_.expected_node_count);
+}
+
+bool Bootstrapper::is_invocation_unfinished() const {
+  const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
+  const std::optional<LatestLog> latest = find_latest_log(joiners);
+  if (!latest || latest->log.has_outcome) return false;
+  const VoterQuorum quorum = match_voters(latest->log, joiners);
+  // Without half of the voters, the others cannot have logged an end.
+  return find_member_epoch(joiners) != Epoch{} || 2 * quorum.intact_ids.size() >= quorum.configuration.size();
 }
 
 Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::optional<LatestLog>& latest) const {
   const TimePoint now = platform_.clock.get_time();
   const bool is_continuation = latest && find_member_epoch(joiners) != Epoch{};
+  const bool is_rewound = latest && latest->log.is_rewound && !latest->log.has_outcome;
   const std::size_t expected_count =
-      latest && is_continuation ? latest->log.member_count : options_.expected_node_count;
+      latest && (is_continuation || is_rewound) ? latest->log.member_count : options_.expected_node_count;
   const bool is_quiet =
       is_continuation ? now - growth_time_ >= options_.timeouts.get_election_grace_period() : is_startup_over();
   if (joiners.size() < expected_count && !is_quiet)

@@ -26,6 +26,8 @@ class Bootstrapper {
 
   /// Begins a round if the joiners allow one. Otherwise returns why not. `former` are the members of the last epoch.
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
+  /// True if a joiner is a member that has seen no end, or if the joiners' logs show that there was none.
+  [[nodiscard]] bool is_invocation_unfinished() const;
   void handle_run_notice(const Address& voter_address);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);
   /// Returns a cause once if another joiner should be the root.
@@ -69,6 +71,7 @@ class Bootstrapper {
   [[nodiscard]] std::string describe_missing_founders(std::size_t joiner_count) const;
   /// True once no node has arrived for so long that the first epoch starts without the missing ones.
   [[nodiscard]] bool is_startup_over() const;
+  [[nodiscard]] Duration get_startup_timeout() const;
   [[nodiscard]] Delay check_restart(Joiners joiners, Joiners candidates, const LatestLog& latest);
   /// The holder of the latest log, and the voters of the next generation.
   [[nodiscard]] std::set<NodeId> choose_participants(Joiners candidates, const std::optional<LatestLog>& latest,

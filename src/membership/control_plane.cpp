@@ -17,8 +17,10 @@ namespace {
 
 std::string describe_recomputation(const RecoveryPoint& point) {
   if (!point.recomputation) return {};
-  return fmt::format("computing lost steps again from step {}: step {} of {} is verified and stored",
-                     point.recomputation->source_step, point.checkpoint.step, point.recomputation->get_target_step());
+  const Step verified_step = point.recomputation->find_verified_step(point.checkpoint.step);
+  return fmt::format("computing lost steps again from step {}: step {} of {} is {}", point.recomputation->source_step,
+                     point.checkpoint.step, point.recomputation->get_target_step(),
+                     verified_step == point.checkpoint.step ? "verified and stored" : "stored as a checkpoint");
 }
 
 class ReplicatedControlPlane final : public ControlPlane {
@@ -103,6 +105,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
     if (!tree_.get_route().path.empty()) status.coordinator_id = tree_.get_route().path.front();
     if (!feed_.get_view()) status.committed_step = std::max(status.committed_step, stored_.acknowledged_step);
+    if (get_recovery_point().recomputation) status.recomputed_step = get_recovery_point().checkpoint.step;
     // The announcement is renewed only on the coordinator's next tick.
     const bool has_formed = root.state == RootState::kForming && state_ &&
                             state_->position.generation == root.generation && state_->has_epoch_in_generation();
@@ -189,6 +192,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!shutdown_.has_ended()) request_stop(reason);
     shutdown_.request_exit();
   }
+  void exit_without_log() override { shutdown_.exit_without_log(ExitCause::kStoppedWhilePaused); }
   void request_drain(DiskId disk) override { requests_.submit_command(fmt::format("drain/{}", disk), DrainNode{disk}); }
   bool forward_command(ClientCommand command) override {
     if (!state_ || !is_log_available()) return false;
@@ -209,6 +213,8 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (shutdown_.has_left()) return;
     detector_.handle_tick();
     for (const NodeId id : detector_.get_silent_peers()) tree_.handle_link_failure(id);
+    // A member that has missed the epoch sends its heartbeats elsewhere, until it finds the coordinator.
+    if (tree_.is_current()) tree_.advertise_to(detector_.get_silent_peers());
     tree_.handle_tick(detector_.get_delay_margin());
     directory_guard_.save_key();
     request_admission(false);
@@ -222,7 +228,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     join_client_.update_log_stamp();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
-    shutdown_.handle_tick();
+    shutdown_.handle_tick(tree_.get_route().has_coordinator() || tree_.get_route().root.is_unfinished);
   }
 
   void handle_server_change() {

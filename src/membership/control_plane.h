@@ -88,9 +88,13 @@ struct RunStatus {
   RunState state = RunState::kPaused;
   std::string reason;
   Step committed_step;
-  std::string coordinator;  ///< Its name, or empty.
-  NodeId coordinator_id;    ///< Names need not be unique.
-  NUDGE_FIELDS(state, reason, committed_step, coordinator, coordinator_id)
+  std::string coordinator;              ///< Its name, or empty.
+  NodeId coordinator_id;                ///< Names need not be unique.
+  std::optional<Step> recomputed_step;  ///< While lost steps are computed again: the last one that is stored.
+  NUDGE_FIELDS(state, reason, committed_step, coordinator, coordinator_id, recomputed_step)
+
+  /// The steps after this one are under way.
+  [[nodiscard]] Step get_completed_step() const { return recomputed_step.value_or(committed_step); }
 };
 
 enum class ExitCause : std::uint8_t {
@@ -193,6 +197,8 @@ class ControlPlane {
   virtual void set_exit_hooks(ExitHooks hooks) = 0;
   /// As request_stop, and this node exits as early as it can, also if the run is paused.
   virtual void request_exit(const std::string& reason) = 0;
+  /// While the log is unavailable: this node exits at once, and leaves no request that could stop the others later.
+  virtual void exit_without_log() {}
   virtual void request_drain(DiskId disk) = 0;
   /// Sends `command` to the coordinator once, bound to the current epoch. Returns false, and sends nothing, while the
   /// log is unavailable.

@@ -123,7 +123,8 @@ JoinRequest JoinClient::build_request(const std::optional<ReplicatedState>& late
                  .is_abandoned = label_.abandoned_generation == latest->position.generation,
                  .lineage = latest->lineage,
                  .commit_epoch = latest->commit_epoch,
-                 .has_outcome = latest->outcome != Outcome::kNone};
+                 .has_outcome = latest->outcome != Outcome::kNone,
+                 .is_rewound = latest->recovery_point.rewind_epoch >= std::max(latest->commit_epoch, Epoch{1})};
   return request;
 }
 

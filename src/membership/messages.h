@@ -42,10 +42,11 @@ struct RootAnnouncement {
   std::vector<NodeId> remaining_ids;
   Epoch pending_epoch;
   Lineage lineage;
-  bool is_refusal = false;  ///< With kPaused: the invocation cannot start, and its nodes exit with `reason`.
+  bool is_refusal = false;     ///< With kPaused: the invocation cannot start, and its nodes exit with `reason`.
+  bool is_unfinished = false;  ///< Without a coordinator: the nodes of the tree wait for an invocation to continue.
   friend bool operator==(const RootAnnouncement&, const RootAnnouncement&) = default;
   NUDGE_FIELDS(generation, term, run_id, inherited_epoch, name, state, reason, remaining_ids, pending_epoch, lineage,
-               is_refusal)
+               is_refusal, is_unfinished)
 };
 
 [[nodiscard]] inline RootAnnouncement announce_pause(std::string reason) {
@@ -159,8 +160,9 @@ struct LogSummary {
   Lineage lineage;
   Epoch commit_epoch;
   bool has_outcome = false;
+  bool is_rewound = false;  ///< A Rewind has restarted the members, and they have stored no step since.
   NUDGE_FIELDS(position, configuration, epoch, committed_step, acknowledged_step, member_count, is_abandoned, lineage,
-               commit_epoch, has_outcome)
+               commit_epoch, has_outcome, is_rewound)
 };
 
 struct JoinRequest {

@@ -17,6 +17,7 @@ Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const Con
       on_saved_(std::move(on_saved)),
       phase_time_(platform.clock.get_time()),
       log_available_time_(phase_time_),
+      invocation_contact_time_(phase_time_),
       phase_timer_(platform.clock, [this] { handle_phase_timeout(); }),
       drain_exit_timer_(platform.clock,
                         [this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); }),
@@ -76,9 +77,10 @@ void Shutdown::begin_lingering() {
   enter_phase(Phase::kLingering, exit_request_time_ ? Duration::zero() : timeouts_.get_election_grace_period());
 }
 
-void Shutdown::handle_tick() {
+void Shutdown::handle_tick(bool is_invocation_present) {
   if (!hooks_.exit_process || has_left_) return;
   const TimePoint now = platform_.clock.get_time();
+  if (is_invocation_present) invocation_contact_time_ = now;
   if (control_.is_log_available()) log_available_time_ = now;
   const Duration unavailable_time = now - std::max(log_available_time_, phase_time_);
   const bool is_log_lost = unavailable_time >= timeouts_.first_contact + timeouts_.get_election_grace_period();
@@ -90,7 +92,8 @@ void Shutdown::handle_tick() {
   if (has_ended()) return;
   if (hooks_.has_seen_end && !feed_.get_view()) {
     if (is_log_lost) exit_without_log(ExitCause::kLogLost);
-  } else if (hooks_.may_have_missed_end && !feed_.get_view() && unavailable_time >= 3 * timeouts_.absent_voter) {
+  } else if (hooks_.may_have_missed_end && !feed_.get_view() &&
+             std::min(unavailable_time, now - invocation_contact_time_) >= 3 * timeouts_.absent_voter) {
     // Nodes that were only restarting would have started the log by now.
     exit_without_log(ExitCause::kLogLost);
   } else if (exit_request_time_ && now - *exit_request_time_ >= timeouts_.sync &&
@@ -100,7 +103,7 @@ void Shutdown::handle_tick() {
 }
 
 void Shutdown::exit_without_log(ExitCause cause) {
-  has_left_ = true;
+  if (std::exchange(has_left_, true)) return;
   exit_cause_ = cause;
   exit_timer_.start(timeouts_.sync);
   mark_end_steps([this] {

@@ -25,7 +25,10 @@ class Shutdown {
   /// Saves a new outcome of the invocation.
   void follow_state();
   /// Ends the waits that need a log which is unavailable.
-  void handle_tick();
+  /// `is_invocation_present` says that this node's tree has a coordinator, or RootAnnouncement::is_unfinished.
+  void handle_tick(bool is_invocation_present);
+  /// Leaves the cluster, and exits once the disk has the marks or has timed out.
+  void exit_without_log(ExitCause cause);
   /// Restarts an evicted node and ends a drained one.
   void leave_if_due();
   /// Call after the observer has been given the commits, and before it is given the status.
@@ -51,8 +54,6 @@ class Shutdown {
   void enter_phase(Phase phase, std::optional<Duration> timeout = std::nullopt);
   void handle_phase_timeout();
   void begin_lingering();
-  /// Leaves the cluster, and exits once the disk has the marks or has timed out.
-  void exit_without_log(ExitCause cause);
   /// Records the last acknowledged and the last logged step. Syncs the history too, which has the commit of the first.
   void mark_end_steps(const std::function<void()>& callback);
   [[nodiscard]] bool is_drained() const;
@@ -72,7 +73,8 @@ class Shutdown {
   Outcome outcome_ = Outcome::kNone;
   bool has_left_ = false;  ///< Can happen in any phase.
   TimePoint phase_time_;
-  TimePoint log_available_time_;  ///< The last tick at which the log was available, or the start.
+  TimePoint log_available_time_;       ///< The last tick at which the log was available, or the start.
+  TimePoint invocation_contact_time_;  ///< The same for the argument of handle_tick.
   std::optional<TimePoint> exit_request_time_;
   Timer phase_timer_;
   Timer drain_exit_timer_;

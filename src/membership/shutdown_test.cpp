@@ -66,12 +66,35 @@ TEST_F(ShutdownTest, PausedNodeExitsOnlyOnRequest) {
   EXPECT_EQ(wait_for_exit(4s), ExitCause::kStoppedWhilePaused);
 }
 
+TEST_F(ShutdownTest, ExitWithoutTheLogLeavesNoStopRequest) {
+  set_hooks({}).exit_without_log();
+  EXPECT_EQ(wait_for_exit(1s), ExitCause::kStoppedWhilePaused);
+  cluster_.start_node(0);
+  EXPECT_TRUE(cluster_.wait_until_running(3));
+}
+
 TEST_F(ShutdownTest, CompletionThatNeedsALostLogIsAbandoned) {
   set_hooks({.needs_log = true}).request_stop("stop");
   ASSERT_EQ(wait_for_exit(1s), std::nullopt);
   kill_other_nodes();
   EXPECT_EQ(wait_for_exit(7s), std::nullopt);
   EXPECT_EQ(wait_for_exit(4s), ExitCause::kLogLost);
+}
+
+TEST_F(ShutdownTest, RestartedProcessWaitsWithAPausedMember) {
+  cluster_.get_machine(2).kill();
+  cluster_.get_machine(0).restart();
+  set_hooks({.may_have_missed_end = true});
+  EXPECT_EQ(wait_for_exit(300s), std::nullopt);
+  cluster_.get_machine(1).restart();
+  EXPECT_EQ(wait_for_exit(300s), std::nullopt);
+}
+
+TEST_F(ShutdownTest, RestartedProcessThatFindsNoNodeExits) {
+  kill_other_nodes();
+  cluster_.get_machine(0).restart();
+  set_hooks({.may_have_missed_end = true});
+  EXPECT_EQ(wait_for_exit(100s), ExitCause::kLogLost);
 }
 
 TEST_F(ShutdownTest, NodeThatRestartsAfterTheEndStopsLookingForTheCluster) {

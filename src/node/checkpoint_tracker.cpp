@@ -4,6 +4,12 @@
 #include "storage/checkpoint.h"
 
 namespace nudge {
+namespace {
+
+/// For the log entry to reach the children. The end of any link to a peer discards what is under way on its others.
+constexpr Duration kRewindRestartDelay = std::chrono::milliseconds(100);
+
+}  // namespace
 
 bool CheckpointTracker::apply_commit(const CommitRecord& commit, const ControlPlane& control) {
   const RecoveryPoint& point = control.get_recovery_point();
@@ -15,6 +21,12 @@ bool CheckpointTracker::apply_commit(const CommitRecord& commit, const ControlPl
 }
 
 bool CheckpointTracker::apply_log(const ControlPlane& control) {
+  if (is_restarting()) {
+    // The other components must not complete an end that they have not seen.
+    const RunState state = control.get_status().state;
+    if (state == RunState::kFinished || state == RunState::kFailed) process_.restart();
+    return false;
+  }
   const RecoveryPoint& point = control.get_recovery_point();
   if (!follow_rewinds(point)) return false;
   follow_recomputation(point);
@@ -39,15 +51,18 @@ ViewPointer CheckpointTracker::rebase_view(const ViewPointer& view) const {
 
 void CheckpointTracker::begin_invocation(const RunSettings& former_settings, ReplicatedState& state) const {
   RecoveryPoint& point = state.recovery_point;
-  const bool keeps_point = point.recomputation ? point.recomputation->get_target_step() == state.committed_step &&
-                                                     state.committed_step < state.settings.final_step
+  const bool keeps_point = point.recomputation ? point.recomputation->get_target_step() == state.committed_step
                                                : checkpoint_step_ != Step{} && state.settings == former_settings;
   if (!keeps_point) point.clear();
+  // The former invocation may have computed other values, which only the next commit would have shown.
+  point.discard_unverified_checkpoint(state.variables);
+  if (point.recomputation) state.settings.final_step = std::max(state.settings.final_step, state.committed_step);
   if (point.checkpoint.step <= state.committed_step || point.checkpoint.previous_step != state.committed_step)
     state.pending_reductions.clear();
 }
 
 bool CheckpointTracker::follow_rewinds(const RecoveryPoint& point) {
+  if (is_restarting()) return false;
   if (rewind_epoch_) return rewind_epoch_ == point.rewind_epoch || restart_node(point);
   rewind_epoch_ = point.rewind_epoch;
   if (!point.recomputation) return true;
@@ -71,6 +86,7 @@ void CheckpointTracker::apply_checkpoint(const CommitRecord& checkpoint) {
 }
 
 bool CheckpointTracker::restart_node(const RecoveryPoint& point) {
+  if (is_restarting()) return false;
   std::string reason = fmt::format("the run continues from the stored records of step {}", committed_step_);
   if (point.recomputation) {
     reason = fmt::format("the run computes step {} again from step {}", point.recomputation->get_target_step(),
@@ -80,7 +96,8 @@ bool CheckpointTracker::restart_node(const RecoveryPoint& point) {
                          checkpoint_step_, committed_step_);
   }
   process_.log(LogLevel::kWarning, "restarting: " + reason);
-  process_.restart();
+  restart_timer_.start(kRewindRestartDelay);
+  callbacks_.on_restart();
   return false;
 }
 

@@ -35,7 +35,9 @@ FatalTaskDetector::FatalTaskDetector(const EngineContext& context, const Recover
 }
 
 void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former_table) {
-  if (first_epoch_ == Epoch{}) first_epoch_ = view->get_epoch();
+  if (first_epoch_ == Epoch{}) first_epoch_ = find_first_epoch(context_.control.get_variables(), *view);
+  // The losses before this incarnation may be recent.
+  if (!view_) last_loss_time_ = context_.platform.clock.get_time();
   std::set<NodeId> lost_ids;
   if (view_) {
     const IncidentLog log = read_incident_log();
@@ -104,7 +106,8 @@ const std::vector<NodeId>& FatalTaskDetector::find_witnesses() {
 }
 
 IncidentLog FatalTaskDetector::read_incident_log() const {
-  return {context_.control.get_variables(), *view_, context_.control.get_status().committed_step, first_epoch_};
+  return {context_.control.get_variables(), *view_, context_.control.get_status().committed_step, first_epoch_,
+          context_.control.get_recovery_point()};
 }
 
 void FatalTaskDetector::publish_calls_of(const Member& lost_member, const IncidentLog& log) {

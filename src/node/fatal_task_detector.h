@@ -17,7 +17,7 @@ namespace nudge {
 /// calls of a lost member to the IncidentLog.
 class FatalTaskDetector final : private CallListener {
  public:
-  /// Incidents before `first_epoch` are ignored. Zero stands for the epoch of the first view.
+  /// Incidents before `first_epoch` are ignored. Zero stands for the result of find_first_epoch.
   FatalTaskDetector(const EngineContext& context, const RecoveryTimeouts& timeouts, Epoch first_epoch);
 
   /// `former_table` is the last of the previous epoch.

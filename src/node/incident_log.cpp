@@ -20,6 +20,7 @@ constexpr double kMaxTimeoutSeconds = 1e9;
 constexpr double kMinRetryDelaySeconds = 15;
 constexpr double kRetryDelayFactorPerLoss = 4;
 constexpr double kMaxRetryDelaySeconds = 3600;
+constexpr Variable<Epoch> kFirstEpochVariable{"incidents/first_epoch"};
 
 }  // namespace
 
@@ -44,9 +45,20 @@ std::vector<Incident> decode_incidents(const std::string& text) {
   return decode<std::vector<Incident>>({Buffer::copy_from(as_bytes(std::span(bytes)))});
 }
 
+void record_first_epoch(Epoch epoch, bool is_restart, Variables& variables) {
+  if (!is_restart || !kFirstEpochVariable.is_set(variables)) kFirstEpochVariable.set_value(variables, epoch);
+}
+
+Epoch find_first_epoch(const Variables& variables, const View& view) {
+  return std::min(kFirstEpochVariable.find_value(variables).value_or(view.get_epoch()), view.get_epoch());
+}
+
 IncidentLog::IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
-                         Epoch first_epoch)
-    : view_(view), committed_step_(committed_step) {
+                         Epoch first_epoch, const RecoveryPoint& point)
+    : view_(view),
+      committed_step_(committed_step),
+      completed_step_(point.recomputation ? point.checkpoint.step : committed_step),
+      rewind_epoch_(point.rewind_epoch) {
   for (auto& [node_name, incidents] : kIncidentVariables.list_values(variables)) {
     for (Incident& incident : incidents) {
       if (incident.epoch >= first_epoch) incidents_.push_back(std::move(incident));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "collective/view.h"
+#include "consensus/recovery_point.h"
 #include "consensus/variable.h"
 #include "engine/step_failure.h"
 
@@ -46,12 +47,18 @@ struct Incident {
 inline constexpr VariableFamily<std::vector<Incident>> kIncidentVariables{"incidents/1/",
                                                                           {encode_incidents, decode_incidents}};
 
-/// A snapshot of the replicated variables. An incident is *open* until its step is committed.
+/// At the start of an invocation. With `is_restart`, processes of the former one continue it.
+void record_first_epoch(Epoch epoch, bool is_restart, Variables& variables);
+/// The epoch from which incidents count, for a process whose first view is `view`.
+[[nodiscard]] Epoch find_first_epoch(const Variables& variables, const View& view);
+
+/// A snapshot of the replicated variables. An incident is *open* until its step is committed, or stored again if it has
+/// occurred in a recomputation.
 class IncidentLog {
  public:
   /// Ignores the incidents before `first_epoch`, which belong to earlier invocations. `view` must outlive the log.
   IncidentLog(const std::map<std::string, std::string>& variables, const View& view, Step committed_step,
-              Epoch first_epoch = {});
+              Epoch first_epoch = {}, const RecoveryPoint& point = {});
 
   /// For incidents that may not have reached the variables yet.
   void replace_incidents_of(const std::string& node_name, const std::vector<Incident>& incidents);
@@ -81,7 +88,9 @@ class IncidentLog {
   [[nodiscard]] bool should_node_exit(const Incident& incident, Duration longest_task_time) const;
 
  private:
-  [[nodiscard]] bool is_open(const Incident& incident) const { return incident.step > committed_step_; }
+  [[nodiscard]] bool is_open(const Incident& incident) const {
+    return incident.step > (incident.epoch > rewind_epoch_ ? completed_step_ : committed_step_);
+  }
   [[nodiscard]] bool is_open_loss(const Incident& incident, const std::string& task) const {
     return incident.kind == Incident::Kind::kLoss && is_open(incident) && incident.task == task;
   }
@@ -97,6 +106,8 @@ class IncidentLog {
   std::vector<Incident> incidents_;  ///< By node name, and then in the order of their occurrence.
   const View& view_;
   Step committed_step_;
+  Step completed_step_;  ///< See RunStatus::get_completed_step.
+  Epoch rewind_epoch_;
 };
 
 }  // namespace nudge

@@ -19,14 +19,15 @@ class IncidentLogTest : public testing::Test {
     return incidents.back();
   }
 
-  IncidentLog read_log(std::uint64_t member_count, Step committed_step = {3}, Epoch first_epoch = {1}) {
+  IncidentLog read_log(std::uint64_t member_count, Step committed_step = {3}, Epoch first_epoch = {1},
+                       const RecoveryPoint& point = {}) {
     std::vector<Member> members;
     while (members.size() < member_count) {
       members.push_back({.id = {members.size() + 1},
                          .name = fmt::format("n{}", members.size() + 1),
                          .is_draining = NodeId{members.size() + 1} == draining_id});
     }
-    return {variables_, view_.emplace(Epoch{2}, Step{}, members), committed_step, first_epoch};
+    return {variables_, view_.emplace(Epoch{2}, Step{}, members), committed_step, first_epoch, point};
   }
 
   NodeId draining_id;
@@ -52,6 +53,28 @@ TEST_F(IncidentLogTest, RepeatedCrashFailsOnlyItsOwnInvocationAndUncommittedStep
   EXPECT_FALSE(read_log(8).should_node_exit(crash, 0s));
   EXPECT_FALSE(read_log(8, Step{5}).find_step_failure());
   EXPECT_FALSE(read_log(8, Step{3}, Epoch{3}).find_step_failure());
+}
+
+TEST_F(IncidentLogTest, RecomputationOpensOnlyItsOwnIncidents) {
+  add_incident(IncidentKind::kCrash, 1, "a");
+  add_incident(IncidentKind::kCrash, 2, "a");
+  const auto has_failure = [&](Step recomputed_step, Epoch rewind_epoch) {
+    const RecoveryPoint point{{recomputed_step}, Recomputation{}, rewind_epoch};
+    return read_log(8, Step{9}, Epoch{1}, point).find_step_failure().has_value();
+  };
+  EXPECT_TRUE(has_failure(Step{4}, Epoch{1}));
+  EXPECT_FALSE(has_failure(Step{5}, Epoch{1}));
+  EXPECT_FALSE(has_failure(Step{4}, Epoch{2}));
+}
+
+TEST_F(IncidentLogTest, FirstEpochIsThatOfTheInvocation) {
+  const View view(Epoch{9}, Step{}, Roster{});
+  Variables variables;
+  record_first_epoch(Epoch{3}, false, variables);
+  record_first_epoch(Epoch{5}, true, variables);
+  EXPECT_EQ(find_first_epoch(variables, view), Epoch{3});
+  record_first_epoch(Epoch{7}, false, variables);
+  EXPECT_EQ(find_first_epoch(variables, view), Epoch{7});
 }
 
 TEST_F(IncidentLogTest, FaultsOutsideTasksAreNoRepetition) {

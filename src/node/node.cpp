@@ -16,6 +16,7 @@
 #include "node/node_storage.h"
 #include "recovery/deadlock_detector.h"
 #include "recovery/initial_data_check.h"
+#include "recovery/recomputation_request.h"
 #include "recovery/recomputation_verifier.h"
 #include "recovery/recovery_coordinator.h"
 
@@ -34,11 +35,16 @@ void record_input_files(Variables files, Disk* archive, ReplicatedState& state) 
 
 ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Disk* archive,
                              const Application& application, const CheckpointTracker& checkpoints) {
-  options.begin_invocation = [&application, &checkpoints, archive, default_final_step,
-                              request = options.settings_request, files = options.input_file_variables](
-                                 const RunSettings& former_settings, ReplicatedState& state) {
+  const std::string recomputation_request = get_setting(options.invocation_identity, kRecomputationIdentityKey);
+  options.begin_invocation = [&application, &checkpoints, archive, default_final_step, recomputation_request,
+                              is_restart = options.has_been_member, request = options.settings_request,
+                              files = options.input_file_variables](const RunSettings& former_settings,
+                                                                    ReplicatedState& state) {
     resolve_invocation_settings(request, default_final_step, former_settings, state);
-    if (!kInputFilesRecordedVariable.is_set(state.variables)) record_input_files(files, archive, state);
+    const bool is_founding = !kInputFilesRecordedVariable.is_set(state.variables);
+    if (is_founding) record_input_files(files, archive, state);
+    record_recomputation_request(recomputation_request, is_founding, state.variables);
+    record_first_epoch(state.epoch + 1, is_restart, state.variables);
     record_initial_data(application, state.committed_step, state.variables);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);
@@ -69,14 +75,15 @@ class Node::Components final : public ControlObserver {
       : platform(node_platform),
         adopt_settings(options.adopt_settings),
         messenger(platform.clock, platform.network, platform.process),
-        checkpoints(platform.process,
+        checkpoints(platform.process, platform.clock,
                     {.on_recomputation = [this](const Recomputation& steps) { storage->begin_recomputation(steps); },
                      .on_checkpoint =
                          [this](const CommitRecord& checkpoint) {
                            if (is_evicted) return;
                            storage->on_checkpoint(checkpoint);
                            release_steps(checkpoint);
-                         }}),
+                         },
+                     .on_restart = [this] { dispatcher.set_halted(true); }}),
         control(create_control_plane(
             platform, messenger,
             add_callbacks(options.control, options.default_final_step, platform.archive, application, checkpoints))),
@@ -151,7 +158,7 @@ class Node::Components final : public ControlObserver {
       health.on_view(view);
       verifier.on_view();
       storage->on_view(view);
-      fatal_tasks.on_view(view, engine.get_router().get_table());
+      fatal_tasks.on_view(engine_view, engine.get_router().get_table());
       lender.on_view(engine_view);
       engine.on_view(engine_view);
       balancer.on_view(engine_view, control->get_settings());
@@ -177,7 +184,7 @@ class Node::Components final : public ControlObserver {
   }
 
   void on_status_change() override {
-    if (view && !checkpoints.apply_log(*control)) return;
+    if ((view || checkpoints.is_restarting()) && !checkpoints.apply_log(*control)) return;
     const RunState state = control->get_status().state;
     // After a stop, the archive still needs the step that is being computed again.
     const bool restores_last_step = platform.archive != nullptr && control->get_recovery_point().recomputation;

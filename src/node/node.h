@@ -40,7 +40,7 @@ struct NodeOptions {
   bool has_task_priorities = true;
   /// Optional. Gets the run's settings before the first view. If it returns true, the node restarts to apply them.
   std::function<bool(const SettingMap&)> adopt_settings;
-  /// Of the process's first incarnation with a view, or zero. Earlier incidents may be of another invocation.
+  /// From find_first_epoch in an earlier incarnation of the process, or zero.
   Epoch first_epoch;
   OriginSource* origin_source = nullptr;  ///< Optional. Must outlive the node and its workers.
 };

@@ -104,6 +104,7 @@ class NodeStorage final : public Storage {
 
   void on_checkpoint(const CommitRecord& checkpoint) override {
     context_.durable_step = checkpoint.step;
+    if (recomputation_) context_.verified_step = recomputation_->find_verified_step(checkpoint.step);
     if (checkpoint.step > context_.committed_step) reporter_.on_checkpoint(checkpoint);
     if (!context_.view) return;
     quarantine_.on_checkpoint();
@@ -157,6 +158,7 @@ class NodeStorage final : public Storage {
   void read_record(Step step, PatchId patch, StepCatalog::RecordCallback callback) override {
     source_.read_record(step, patch, callback);
   }
+  [[nodiscard]] std::string take_archive_read_error() override { return source_.take_archive_read_error(); }
 
   [[nodiscard]] std::optional<Redundancy> get_redundancy() const override {
     std::optional<Redundancy> redundancy = auditor_.get_redundancy();

@@ -17,7 +17,8 @@ void CommitLookup::find_commit(Step step, Callback callback) {
 
 void CommitLookup::continue_lookup() {
   if (!callback_ || is_reading_) return;
-  const auto commit = std::ranges::find(commits_, step_, &CommitRecord::step);
+  const auto commit = std::ranges::find_if(
+      commits_, [this](const CommitRecord& other) { return other.previous_step < step_ && step_ <= other.step; });
   if (commit != commits_.end()) return std::exchange(callback_, nullptr)(*commit);
   const bool is_repeated = std::exchange(has_missed_, true);
   const std::uint64_t count = direction_ == Direction::kForward ? kLookupBatchCommitCount : 1;

@@ -17,7 +17,8 @@ class CommitLookup {
         retry_interval_(retry_interval),
         timer_(clock, [this] { continue_lookup(); }) {}
 
-  /// `step` is committed. Replaces an unfinished lookup. The callback never runs inside this call.
+  /// Passes the first commit or history gap at or after `step`, which is positive and not after the last commit.
+  /// Replaces an unfinished lookup. The callback never runs inside this call.
   void find_commit(Step step, Callback callback);
   void cancel_lookup() { callback_ = nullptr; }
   [[nodiscard]] bool is_active() const { return callback_ != nullptr; }

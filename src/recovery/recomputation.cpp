@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/history_gap.h"
+#include "base/step_mark.h"
 
 namespace nudge {
 namespace {
@@ -19,22 +21,40 @@ std::string describe_result_difference(const ReductionResult& logged, const Redu
   return fmt::format("value {} of {} is {} instead of {}", index, name, computed.values[index], logged.values[index]);
 }
 
+/// Those of the steps after `previous_step` up to `last_step`.
+std::span<const ReductionResult> select_step_results(const CommitRecord& commit, Step previous_step, Step last_step) {
+  const auto find_end = [&](Step step) {
+    return std::ranges::partition_point(commit.reductions,
+                                        [step](const ReductionResult& result) { return result.key.step <= step; });
+  };
+  return {find_end(previous_step), find_end(last_step)};
+}
+
 std::string describe_commit_difference(const CommitRecord& logged, const CommitRecord& computed) {
-  if (computed.patch_count != logged.patch_count)
+  if (computed.step < logged.step) {
+    if (find_step_mark(computed) != StepMark::kNone) return "it calls keep_step or end_run, as it did not before";
+  } else if (computed.patch_count != logged.patch_count) {
     return fmt::format("it has {} patches instead of {}", computed.patch_count, logged.patch_count);
-  if (computed.digest != logged.digest)
+  } else if (computed.digest != logged.digest) {
     return fmt::format("its digest is {} instead of {}", format_hex(computed.digest), format_hex(logged.digest));
-  const std::span results(
-      std::ranges::partition_point(
-          logged.reductions, [&](const ReductionResult& result) { return result.key.step <= computed.previous_step; }),
-      logged.reductions.end());
-  if (computed.reductions.size() != results.size())
-    return fmt::format("it has {} persistent reductions instead of {}", computed.reductions.size(), results.size());
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    std::string difference = describe_result_difference(results[index], computed.reductions[index]);
+  }
+  const Step previous_step = std::max(logged.previous_step, computed.previous_step);
+  const std::span expected = select_step_results(logged, previous_step, computed.step);
+  const std::span actual = select_step_results(computed, previous_step, computed.step);
+  if (actual.size() != expected.size())
+    return fmt::format("it has {} persistent reductions instead of {}", actual.size(), expected.size());
+  for (std::size_t index = 0; index < expected.size(); ++index) {
+    std::string difference = describe_result_difference(expected[index], actual[index]);
     if (!difference.empty()) return difference;
   }
   return {};
+}
+
+std::string format_difference_error(Step step, const std::string& difference) {
+  return fmt::format(
+      "step {} was computed again and differs from its commit: {}. The application is not deterministic, or its build "
+      "or input has changed",
+      step, difference);
 }
 
 }  // namespace
@@ -52,17 +72,22 @@ std::vector<Step> list_source_steps(Step target_step, std::span<const CommitReco
   return steps;
 }
 
+std::string describe_early_end(Step end_step, Step committed_step) {
+  return format_difference_error(end_step, fmt::format("it calls end_run, but step {} is committed", committed_step));
+}
+
 std::string compare_with_commit(const CommitRecord& logged, const CommitRecord& computed) {
-  NUDGE_CHECK(logged.step == computed.step);
+  NUDGE_CHECK(computed.step <= logged.step);
+  // The run continued after each step of a gap, since the last commit is never in one.
+  if (is_history_gap(logged))
+    return find_step_mark(computed) == StepMark::kEnd ? describe_early_end(computed.step, logged.step + 1) : "";
   const std::string difference = describe_commit_difference(logged, computed);
-  if (difference.empty()) return {};
-  return fmt::format(
-      "step {} was computed again and differs from its commit: {}. The application is not deterministic, or its build "
-      "or input has changed",
-      logged.step, difference);
+  return difference.empty() ? "" : format_difference_error(computed.step, difference);
 }
 
 std::string compare_with_history(std::span<const CommitRecord> history, CommitRecord computed) {
+  if (find_step_mark(computed) == StepMark::kEnd && computed.step < history.back().step)
+    return describe_early_end(computed.step, history.back().step);
   const auto logged = std::ranges::lower_bound(history, computed.step, {}, &CommitRecord::step);
   if (logged == history.end() || logged->step != computed.step) return {};
   computed.previous_step = computed.step;

@@ -17,13 +17,16 @@ namespace nudge {
 [[nodiscard]] std::vector<Step> list_source_steps(Step target_step, std::span<const CommitRecord> commits,
                                                   const RetentionState& retention, const ArchiveState& archive);
 
-/// Returns the error if `computed` differs from `logged` in its digest, its patch count or its persistent reductions,
-/// and otherwise an empty string. Both are of the same step. Only the reductions after `computed.previous_step` are
-/// compared, which may be later than `logged.previous_step`.
+/// The error for a computation that has called end_run in `end_step`, before it has reached `committed_step`.
+[[nodiscard]] std::string describe_early_end(Step end_step, Step committed_step);
+
+/// Returns the error if `computed` differs from `logged`, and otherwise an empty string. `logged` is the first commit
+/// or history gap at or after the step of `computed`. The persistent reductions of the steps that both cover are
+/// compared, and the digest and the patch count if both are of the same step.
 [[nodiscard]] std::string compare_with_commit(const CommitRecord& logged, const CommitRecord& computed);
 
 /// As compare_with_commit, for the element of the ascending `history` with the step of `computed`, if there is one. The
-/// reductions are not compared.
+/// reductions are not compared. An end of the run before the last element is an error too.
 [[nodiscard]] std::string compare_with_history(std::span<const CommitRecord> history, CommitRecord computed);
 
 }  // namespace nudge

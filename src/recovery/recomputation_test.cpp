@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "consensus/recovery_point.h"
+
 namespace nudge {
 namespace {
 
@@ -44,6 +46,20 @@ TEST(Recomputation, ComparisonNamesTheFirstDifferenceAndIgnoresMeasurements) {
   EXPECT_THAT(compare_with_commit(logged, computed), HasSubstr(format_hex(logged.digest)));
   computed.patch_count = 8;
   EXPECT_THAT(compare_with_commit(logged, computed), HasSubstr("8 patches instead of 7"));
+}
+
+TEST(Recomputation, StepBetweenCommitsIsComparedByItsReductions) {
+  const CommitRecord logged{{9}, {0}, Hash128{1}, 7, 64, {{{{2}, 0}, {{1.0}}}, {{{8}, 0}, {{2.0}}}}};
+  CommitRecord computed{{3}, {0}, Hash128{2}, 8, 64, {logged.reductions.front()}};
+  EXPECT_EQ(compare_with_commit(logged, computed), "");
+  computed.reductions[0].values = std::vector{5.0};
+  EXPECT_THAT(compare_with_commit(logged, computed), HasSubstr("round 0 of step 2 is 5 instead of 1"));
+}
+
+TEST(Recomputation, VerifiedStepIsTheLastCommit) {
+  const Recomputation recomputation{{7}, {{{10}, 3}, {{30}, 10}}};
+  for (const auto [step, expected] : {std::pair(7U, 7U), {9, 7}, {10, 10}, {19, 10}, {25, 20}, {30, 30}})
+    EXPECT_EQ(recomputation.find_verified_step({step}), Step{expected});
 }
 
 }  // namespace

@@ -22,10 +22,7 @@ void RecomputationVerifier::add_step(CommitRecord computed, bool is_stored) {
 }
 
 void RecomputationVerifier::verify_next_steps() {
-  if (!can_verify_ || lookup_.is_active()) return;
-  const StoredSteps stored_steps = context_.storage.get_stored_steps();
-  while (!queued_steps_.empty() && stored_steps.is_checkpoint(queued_steps_.front().record.step)) accept_first_step();
-  if (queued_steps_.empty()) return;
+  if (!can_verify_ || lookup_.is_active() || queued_steps_.empty()) return;
   lookup_.find_commit(queued_steps_.front().record.step, [this](const CommitRecord& logged) {
     if (const std::string error = compare_with_commit(logged, queued_steps_.front().record); !error.empty()) {
       can_verify_ = false;

@@ -7,6 +7,15 @@
 #include "storage/join.h"
 
 namespace nudge {
+namespace {
+
+constexpr std::string_view kArchiveSourceName = "the archive";
+
+std::string describe_archive_read_error(const std::string& name, std::error_code error) {
+  return fmt::format("cannot read the archive file {}: {}", name, error.message());
+}
+
+}  // namespace
 
 void RecordSource::list_records(Step step, const RecordFilter& filter,
                                 std::function<void(std::vector<RecordSummary>)> callback) {
@@ -21,7 +30,7 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
         };
         list_archived_records(
             step, *filter.archive_share,
-            is_only_archived(step) ? merge_listings : add_listing_timeout(step, "the archive", merge_listings));
+            is_only_archived(step) ? merge_listings : add_listing_timeout(step, kArchiveSourceName, merge_listings));
       });
   const auto is_listed = [filter, view = context_.view](NodeId writer) {
     return !filter.excludes_member_writers || !view->find_rank(writer);
@@ -66,11 +75,12 @@ void RecordSource::repeat_listing() {
   store_.open_catalog(last_listing_->step, context_.bind_to_epoch(compare_listings));
 }
 
-RecordSource::ListingCallback RecordSource::add_listing_timeout(Step step, const char* source_name,
+RecordSource::ListingCallback RecordSource::add_listing_timeout(Step step, std::string_view source_name,
                                                                 const ListingCallback& callback) {
   const auto is_expired = std::make_shared<bool>(false);
   const TimerId timer = context_.platform.clock.start_timer(timeouts_.listing, [=, this] {
     *is_expired = true;
+    if (source_name == kArchiveSourceName) archive_read_error_ = "the archive does not answer";
     context_.log(LogLevel::kWarning, "{} has not listed step {} within {} s: recovering from other copies", source_name,
                  step, to_seconds(timeouts_.listing));
     callback({});
@@ -153,12 +163,17 @@ void RecordSource::read_archive_manifest(Step step, const std::function<void(Arc
   read_archive(step, name, 0, kMaxManifestBytes, [=, this](std::error_code error, const Buffer& file) {
     ArchiveManifest manifest;
     try {
-      if (error) throw_error("cannot read the archive file {}: {}", name, error.message());
+      if (error) throw Error(describe_archive_read_error(name, error));
       manifest = decode_manifest(name, file);
     } catch (const Error& manifest_error) {
       context_.log(LogLevel::kWarning, "{}", manifest_error.what());
     }
-    callback(std::move(manifest));
+    if (error != std::errc::no_such_file_or_directory) return callback(std::move(manifest));
+    // Every file is absent from a directory that is not mounted.
+    read_archive(step, kArchiveIdentityName, 0, 1, [this, callback](std::error_code identity_error, const Buffer&) {
+      if (identity_error) archive_read_error_ = describe_archive_read_error(kArchiveIdentityName, identity_error);
+      callback({});
+    });
   });
 }
 
@@ -178,13 +193,16 @@ void RecordSource::read_archive(Step step, const std::string& name, std::uint64_
   archive_read_step_ = step;
   ++archive_read_count_;
   archive_timer_.start_unless_pending(timeouts_.listing);
-  const auto finish_read = [this, callback = std::move(callback)](std::error_code error, Buffer bytes) {
+  const auto finish_read = [this, name, callback = std::move(callback)](std::error_code error, Buffer bytes) {
+    if (error && error != std::errc::no_such_file_or_directory)
+      archive_read_error_ = describe_archive_read_error(name, error);
     --archive_read_count_ > 0 ? archive_timer_.start(timeouts_.listing) : archive_timer_.cancel();
     report_archive_wait(false);
     callback(error, std::move(bytes));
   };
   context_.platform.archive->read(name, offset, size_bytes, [=, this](std::error_code error, Buffer bytes) {
-    if (!error || !is_only_archived(step)) return finish_read(error, std::move(bytes));
+    if (!error || (error == std::errc::no_such_file_or_directory && !is_only_archived(step)))
+      return finish_read(error, std::move(bytes));
     peer_reader_.read_file(name, offset, size_bytes, finish_read);
   });
 }

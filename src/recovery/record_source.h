@@ -33,6 +33,7 @@ class RecordSource {
   void on_restored_step(Step step);
   void list_records(Step step, const RecordFilter& filter, std::function<void(std::vector<RecordSummary>)> callback);
   void read_record(Step step, PatchId patch, const StepCatalog::RecordCallback& callback);
+  [[nodiscard]] std::string take_archive_read_error() { return std::exchange(archive_read_error_, {}); }
 
  private:
   struct LocalListing {
@@ -53,7 +54,7 @@ class RecordSource {
   using ListingCallback = std::function<void(std::vector<RecordSummary>)>;
 
   /// Returns a function that passes the listing on, unless kListingTimeout has passed and an empty one took its place.
-  [[nodiscard]] ListingCallback add_listing_timeout(Step step, const char* source_name,
+  [[nodiscard]] ListingCallback add_listing_timeout(Step step, std::string_view source_name,
                                                     const ListingCallback& callback);
   void list_archived_records(Step step, RecordShare share, const ListingCallback& callback);
   /// For a record of which no disk has an intact copy. Reads the metadata of every part that may have it.
@@ -76,6 +77,7 @@ class RecordSource {
   ArchiveListing archive_listing_;
   Step archive_read_step_;              ///< Of the last read.
   std::size_t archive_read_count_ = 0;  ///< Unfinished ones.
+  std::string archive_read_error_;
   bool is_pausing_run_ = false;
   std::optional<LocalListing> last_listing_;  ///< For recovery of this epoch.
   Timer archive_timer_;

@@ -48,8 +48,9 @@ RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& e
       initial_patches_(context, dispatcher),
       fallback_(context, tree_, timeouts,
                 [this](Step step, auto callback) {
-                  loader_.list_records(step, {.archive_share = RecordShare{tree_.rank, view_->get_size()}},
-                                       std::move(callback));
+                  loader_.list_records(
+                      step, {.archive_share = RecordShare{tree_.rank, view_->get_size()}, .is_origin_optional = true},
+                      std::move(callback));
                 }),
       loader_(context, engine, dispatcher, initial_patches_, origin_source, fallback_, timeouts.read_retry_interval),
       allows_lattice_(policy_name == kDefaultPolicyName),

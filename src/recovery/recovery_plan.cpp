@@ -63,6 +63,19 @@ std::vector<LostPatch> list_lost_patches(const RecoveryProblem& problem, const T
   return patches;
 }
 
+/// The members that have the only reachable copy of a record.
+std::set<NodeId> list_last_holders(const RecoveryReport& report) {
+  std::map<PatchId, std::set<NodeId>> holders;
+  for (const RecoveryEntry& entry : report.entries) {
+    if (entry.evidence == Evidence::kRecord) holders[entry.summary.id.patch].insert(entry.holder);
+  }
+  std::set<NodeId> last_holders;
+  for (const auto& [patch, nodes] : holders) {
+    if (nodes.size() == 1) last_holders.insert(*nodes.begin());
+  }
+  return last_holders;
+}
+
 std::size_t count_heirs(const RecoveryProblem& problem, std::size_t lost_node_count, std::size_t patch_count) {
   std::size_t count = (problem.moves_patches ? kMaxHeirsPerLostNode : kMinHeirsPerLostNode) * lost_node_count;
   if (problem.patch_step_time > Duration::zero() && problem.message_time > Duration::zero()) {
@@ -90,10 +103,9 @@ void assign_heirs(const RecoveryProblem& problem, std::size_t lost_node_count, s
   const View& view = problem.view;
   std::set<Rank> candidates;
   for (const NodeId owner : list_owners(view)) candidates.insert(candidates.end(), view.find_rank(owner).value());
-  // A task of the patch may have ended its owners, and would then end the node with its last copy too.
-  for (const LostPatch& patch : patches) {
-    if (patch.holders.size() == 1 && candidates.size() > kMinCandidateCount)
-      candidates.erase(view.find_rank(patch.holders.front()).value());
+  // A task of a lost patch may have ended its owners, and would then end the node with a last copy too.
+  for (const NodeId holder : list_last_holders(problem.report)) {
+    if (candidates.size() > kMinCandidateCount) candidates.erase(view.find_rank(holder).value());
   }
   const std::size_t heir_count = std::min(count_heirs(problem, lost_node_count, patches.size()), candidates.size());
   std::vector<const Member*> heirs;

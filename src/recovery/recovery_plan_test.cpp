@@ -119,6 +119,15 @@ TEST(RecoveryPlan, SpreadsTheTilesThatHaveNoRecord) {
   EXPECT_THAT(before_first_commit.count_inherited_patches(), has_equal_shares(15, 7));
 }
 
+TEST(RecoveryPlan, SparesTheHolderOfALastCopyThatAlsoHasTheState) {
+  LostNodes nodes(16, {5});
+  const NodeId holder = nodes.report.entries.front().holder;
+  std::erase_if(nodes.report.entries, [&](const RecoveryEntry& entry) { return entry.holder != holder; });
+  for (const RecoveryEntry& entry : std::vector(nodes.report.entries))
+    nodes.report.entries.push_back({entry.summary, holder, Evidence::kState});
+  EXPECT_FALSE(nodes.count_inherited_patches().contains(holder));
+}
+
 TEST(RecoveryPlan, KeepsMemoryBudgets) {
   LostNodes nodes(16, {5});
   nodes.report.spare_bytes[{3}] = 2000;

@@ -70,8 +70,14 @@ void RerunLoader::list_records(Step step, const RecordFilter& filter,
   if (!origin) return context_.storage.list_records(step, filter, std::move(callback));
   const auto records = std::make_shared<std::vector<RecordSummary>>();
   const std::optional<PatchRange> range = find_origin_range(context_.application, filter.archive_share);
-  dispatcher_.submit_job({[=, this] { *records = origin_source_->list_records(*origin, range); },
-                          [records, callback = std::move(callback)] { callback(std::move(*records)); }});
+  const auto list_origin = [=, this] {
+    try {
+      *records = origin_source_->list_records(*origin, range);
+    } catch (const Error&) {
+      if (!filter.is_origin_optional) throw;
+    }
+  };
+  dispatcher_.submit_job({list_origin, [records, callback = std::move(callback)] { callback(std::move(*records)); }});
 }
 
 void RerunLoader::start_loads() {

@@ -206,7 +206,9 @@ void Auditor::start_round() {
   if (loss_detector_.is_scan_complete()) is_round_requested_ = false;
   loss_detector_.prepare_page([this](StepPage counted_steps) {
     Scope scope{context_.committed_step, counted_steps, context_.retention.get_target_state()};
-    if (has_draining_member() && context_.durable_step > scope.last_step) scope.checkpoint_step = context_.durable_step;
+    if (has_draining_member() && context_.durable_step != scope.last_step)
+      scope.checkpoint_step = context_.durable_step;
+    if (context_.is_recomputing()) scope.verified_step = context_.verified_step;
     inventory_request_.send_request(scope, [this, scope](const DiskInventory& survey) {
       evaluation_request_.send_request(survey.unwritable_ids, [this, scope, survey](const Findings& findings) {
         loss_detector_.check_page(scope.counted_steps, findings.record_sums,
@@ -223,8 +225,10 @@ SegmentCopy Auditor::describe_copy(const SegmentIndex& segment, const Scope& sco
   const bool is_checkpoint = segment.get_id().is_checkpoint();
   std::uint64_t listed_record_count = 0;
   for (const BatchLocation& batch : segment.get_batches()) {
-    const bool is_needed = is_checkpoint ? batch.step == scope.checkpoint_step
-                                         : batch.step <= scope.last_step && !scope.retention.is_dropped(batch.step);
+    const bool is_needed = is_checkpoint
+                               ? batch.step == scope.checkpoint_step
+                               : batch.step == scope.verified_step ||
+                                     (batch.step <= scope.last_step && !scope.retention.is_dropped(batch.step));
     if (is_needed) listed_record_count += batch.record_count;
     if (!is_needed || !covers_extent(copy.intact_extents, {batch.offset, batch.get_end_offset()})) continue;
     copy.needed_end = batch.get_end_offset();

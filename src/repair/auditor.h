@@ -52,7 +52,8 @@ class Auditor {
     StepPage counted_steps;
     RetentionState retention;
     Step checkpoint_step;  ///< Of the checkpoint that a drain must hand over, or 0.
-    NUDGE_FIELDS(last_step, counted_steps, retention, checkpoint_step)
+    Step verified_step;    ///< Of a recomputation, which needs it also if retention has dropped it, or 0.
+    NUDGE_FIELDS(last_step, counted_steps, retention, checkpoint_step, verified_step)
   };
   struct DiskInventory {
     std::vector<NodeId> unwritable_ids;

@@ -44,7 +44,7 @@ class Machine::Incarnation final : public Process {
 
   void restart() override {
     if (cpu.is_halted()) return;
-    machine.terminate_process(Termination::kKill);
+    machine.terminate_process(Termination::kExit);
     machine.timeline_.schedule_at(machine.timeline_.get_time() + kProcessStartDelay, [this] {
       if (machine.incarnations_.back().get() == this && is_restart_pending) machine.restart();
     });

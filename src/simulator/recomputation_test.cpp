@@ -6,68 +6,47 @@
 #include "recovery/recomputation.h"
 #include "simulator/checkers/archive_checker.h"
 #include "simulator/intercepted_application.h"
-#include "simulator/testing/lost_records.h"
+#include "simulator/testing/recomputation_fixture.h"
 #include "simulator/volume_reader.h"
-#include "stencil/application.h"
 
 namespace nudge {
-namespace {
 
 using namespace std::chrono_literals;
-using testing::HasSubstr;
 
-class RecomputationTest : public testing::Test {
- protected:
-  RecomputationTest() {
-    options_.cluster.node_count = 9;
-    get_settings().final_step = {40};
-  }
-
-  RunSettings& get_settings() { return options_.cluster.node.control.settings; }
-  SimulatedCluster& get_cluster() { return run_->get_cluster(); }
-  Simulator& get_simulator() { return get_cluster().get_simulator(); }
-  RunStatus get_status() {
-    const std::vector<Machine*> machines = get_cluster().list_running_machines();
-    return machines.empty() ? RunStatus{} : SimulatedCluster::find_node(*machines[0])->get_control().get_status();
-  }
-  bool wait_for_reason(const std::string& text) {
-    return get_simulator().run_until([&] { return get_status().reason.find(text) != std::string::npos; }, 120s);
-  }
-
-  void run_to_step(Step step) {
-    expected_ = compute_expected_run(*application_, get_settings().final_step, get_settings().commit_interval);
-    run_ = std::make_unique<SimulationRun>(*application_, options_);
-    run_->add_checkers(expected_);
-    run_->start();
-    ASSERT_TRUE(get_simulator().run_until([&] { return get_cluster().get_acknowledged_step() >= step; }, 120s));
-  }
-  void lose_records(Step step) {
-    run_to_step(step);
-    SeededRandom random(1);
-    lost_machines_ = cut_power_of_replica_set(get_cluster(), random);
-    ASSERT_EQ(lost_machines_.size(), 3);
-  }
-  void erase_lost_disks() {
-    for (Machine* machine : lost_machines_) {
-      run_->record_data_loss(*machine);
-      machine->get_volume().files.clear();
+void RecomputationTest::check_different_result(Step first_different_step) {
+  const Step last_step = first_different_step + 2;
+  lose_records(last_step);
+  const auto other = stencil::create_application(
+      stencil::parse_workload("seed = 99\nmesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
+                              "cost = {min_ms = 10.0, max_ms = 20.0}"),
+      9);
+  struct Replacement final : ClusterObserver {
+    void on_node_start(Machine& /*machine*/, NodeEnvironment& environment) override { environment.application = other; }
+    const Application* other = nullptr;
+  } replacement;
+  const InterceptedApplication changing(*application_, [&](const Application& inner, TaskContext& task) {
+    (task.get_stage().step < first_different_step ? inner : *other).run_task(task);
+  });
+  replacement.other = first_different_step == Step{1} ? other.get() : &changing;
+  get_cluster().add_observer(replacement);
+  ASSERT_TRUE(wait_for_reason("differs from its commit"));
+  get_simulator().run_for(10s);
+  EXPECT_THAT(get_cluster().find_failure_reason(),
+              testing::HasSubstr(fmt::format("step {} was computed again and differs", first_different_step)));
+  DiskSet set;
+  for (MachineIndex index = 0; index < 9; ++index)
+    set.add_volume(index, get_simulator().get_machine(index).get_volume());
+  for (std::uint64_t step = 1; step <= last_step.value; ++step) {
+    OfflineReader reader(set.get_disks());
+    for (std::size_t index = 0; index < 9; ++index) {
+      for (const RecordSummary& record : reader.list_intact_records(index, {step}))
+        EXPECT_EQ(record.hash, expected_.steps.at({step}).patch_hashes.at(record.patch));
     }
   }
-  Step wait_for_source_step() {
-    EXPECT_TRUE(wait_for_reason("computing lost steps again")) << get_cluster().describe_nodes();
-    return find_recomputation(get_cluster()).value_or(Recomputation{.source_step = {999}}).source_step;
-  }
-  void check_different_result(Step first_different_step);
+  run_.reset();
+}
 
-  std::shared_ptr<const Application> application_ =
-      stencil::create_application(stencil::parse_workload("mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
-                                                          "cost = {min_ms = 10.0, max_ms = 20.0}"),
-                                  9);
-  SimulationOptions options_;
-  ExpectedRun expected_;
-  std::unique_ptr<SimulationRun> run_;
-  std::vector<Machine*> lost_machines_;
-};
+namespace {
 
 TEST_F(RecomputationTest, RestoresEverySavedStepFromTheInitialStateAfterAMinute) {
   lose_records({20});
@@ -165,39 +144,6 @@ TEST_F(RecomputationTest, UsesTheCopiesIfTheyReturn) {
   }
   EXPECT_LT(verified_step, Step{25});
   run_->run_until_finished();
-}
-
-void RecomputationTest::check_different_result(Step first_different_step) {
-  const Step last_step = first_different_step + 2;
-  lose_records(last_step);
-  const auto other = stencil::create_application(
-      stencil::parse_workload("seed = 99\nmesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
-                              "cost = {min_ms = 10.0, max_ms = 20.0}"),
-      9);
-  struct Replacement final : ClusterObserver {
-    void on_node_start(Machine& /*machine*/, NodeEnvironment& environment) override { environment.application = other; }
-    const Application* other = nullptr;
-  } replacement;
-  const InterceptedApplication changing(*application_, [&](const Application& inner, TaskContext& task) {
-    (task.get_stage().step < first_different_step ? inner : *other).run_task(task);
-  });
-  replacement.other = first_different_step == Step{1} ? other.get() : &changing;
-  get_cluster().add_observer(replacement);
-  ASSERT_TRUE(wait_for_reason("differs from its commit"));
-  get_simulator().run_for(10s);
-  EXPECT_THAT(get_cluster().find_failure_reason(),
-              HasSubstr(fmt::format("step {} was computed again and differs", first_different_step)));
-  DiskSet set;
-  for (MachineIndex index = 0; index < 9; ++index)
-    set.add_volume(index, get_simulator().get_machine(index).get_volume());
-  for (std::uint64_t step = 1; step <= last_step.value; ++step) {
-    OfflineReader reader(set.get_disks());
-    for (std::size_t index = 0; index < 9; ++index) {
-      for (const RecordSummary& record : reader.list_intact_records(index, {step}))
-        EXPECT_EQ(record.hash, expected_.steps.at({step}).patch_hashes.at(record.patch));
-    }
-  }
-  run_.reset();
 }
 
 TEST_F(RecomputationTest, DifferentResultFailsTheRunAndIsNeverStored) { check_different_result({1}); }

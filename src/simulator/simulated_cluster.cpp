@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "node/incident_log.h"
 
 #include "base/step_mark.h"
 #include "client/operations.h"
@@ -46,11 +47,12 @@ class SimulatedCluster::NodeProgram final : private NodeObserver {
     options.control.failure_domain = cluster_options.get_failure_domain(machine_.get_index());
     options.control.expected_node_count = cluster_options.node_count;
     options.first_epoch = first_epoch_;
+    options.control.has_been_member = first_epoch_ != Epoch{};
     return options;
   }
 
   void on_view(const ViewPointer& view) override {
-    if (first_epoch_ == Epoch{}) first_epoch_ = view->get_epoch();
+    if (first_epoch_ == Epoch{}) first_epoch_ = find_first_epoch(node_.get_control().get_variables(), *view);
     if (!std::exchange(has_view_, true)) machine_.reset_traffic();
     const std::scoped_lock lock(cluster_.observer_mutex_);
     if (!cluster_.newest_view_ || view->get_epoch() > cluster_.newest_view_->get_epoch()) {

@@ -21,13 +21,20 @@ struct StorageContext {
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;
-  Step durable_step;  ///< Of the last commit or checkpoint. Recovery starts there. See is_recomputing.
+  Step durable_step;   ///< Of the last commit or checkpoint. Recovery starts there. See is_recomputing.
+  Step verified_step;  ///< In a recomputation: the last commit up to durable_step. A resume starts there.
   StoredSteps stored_steps;
   Retention retention;
 
   [[nodiscard]] bool is_root() const { return view && !tree.parent; }
   /// The steps after durable_step up to committed_step are lost, and are being computed again.
   [[nodiscard]] bool is_recomputing() const { return durable_step < committed_step; }
+  /// For a segment of `writer` with the checkpoint of `step`.
+  [[nodiscard]] bool is_checkpoint_obsolete(Step step, NodeId writer) const {
+    // An earlier attempt of a recomputation may have stored other values.
+    const bool is_abandoned = is_recomputing() && step > durable_step && view && !view->find_rank(writer);
+    return step < durable_step || step == committed_step || is_abandoned;
+  }
   [[nodiscard]] WriteLimits get_write_limits() const {
     return choose_write_limits(platform.executor.get_worker_count());
   }

@@ -374,7 +374,7 @@ bool ReplicaStore::has_unfinished_append(const SegmentId& id) const {
 
 bool ReplicaStore::has_recomputation_base(const SegmentIndex& segment) const {
   return context_.is_recomputing() && std::ranges::any_of(segment.get_batches(), [&](const BatchLocation& batch) {
-           return batch.step >= context_.durable_step;
+           return batch.step >= context_.verified_step;
          });
 }
 
@@ -382,8 +382,7 @@ bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
   if (!is_fully_indexed(segment)) return false;
   if (segment.get_id().is_checkpoint()) {
     const Step step = segment.get_batches().front().step;
-    return !has_unfinished_append(segment.get_id()) &&
-           (step < context_.durable_step || step == context_.committed_step);
+    return !has_unfinished_append(segment.get_id()) && context_.is_checkpoint_obsolete(step, segment.get_id().writer);
   }
   if (has_recomputation_base(segment)) return false;
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&

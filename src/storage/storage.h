@@ -41,6 +41,7 @@ struct RecordFilter {
   bool excludes_member_writers = false;
   std::optional<RecordShare> archive_share;  ///< Nothing is listed from the archive without it.
   bool excludes_disk = false;
+  bool is_origin_optional = false;  ///< An unreadable source of --from then has no records, and does not fail the run.
 };
 
 /// What some activations of one commit's steps have done.
@@ -145,6 +146,9 @@ class Storage {
   /// Passes a listed record with all its chunks verified, from another copy if this one is corrupt, or nothing if no
   /// reachable copy is intact.
   virtual void read_record(Step step, PatchId patch, std::function<void(std::optional<PatchRecord>)> callback) = 0;
+  /// Empty unless one of the two methods above has failed to read the archive since the last call. What it has not
+  /// found may then exist.
+  [[nodiscard]] virtual std::string take_archive_read_error() = 0;
 
   /// On the tree root, once the copies have been counted after the last membership change or corruption.
   [[nodiscard]] virtual std::optional<Redundancy> get_redundancy() const = 0;

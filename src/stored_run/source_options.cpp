@@ -8,6 +8,7 @@
 #include "invocation/output.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
+#include "recovery/recomputation_request.h"
 
 namespace nudge {
 namespace {
@@ -55,6 +56,16 @@ void adopt_claimed_origin(const std::filesystem::path& archive_directory, Source
   if (origin && may_name_origin(options, *origin)) options.step = origin->step.value;
 }
 
+/// Throws Error unless the run with `variables` in `directory` is that of --recompute, and still keeps its step.
+void check_stored_recomputation(const RecomputationOptions& recomputation, const Variables& variables,
+                                const std::filesystem::path& directory) {
+  check_recomputation_request(recomputation.request, variables, directory.string());
+  const Step step{recomputation.step.value_or(0)};
+  if (!parse_retention_state(variables).is_pruned(step)) return;
+  throw_error("step {} was pruned from {}. Give a new --data-dir and --archive to compute it again", step,
+              directory.string());
+}
+
 /// True if --from starts a new run.
 bool check_stored_origin(const std::filesystem::path& data_directory, const std::filesystem::path& archive_directory,
                          const RunOptions& options) {
@@ -63,13 +74,20 @@ bool check_stored_origin(const std::filesystem::path& data_directory, const std:
   if (!on_nodes && !in_archive) return !options.source.directories.empty();
   const std::optional<RunOrigin> origin = find_run_origin(on_nodes ? *on_nodes : *in_archive);
   // An archive whose manifests are all damaged has no such variable.
-  if (on_nodes && in_archive && kRetentionVariable.is_set(*in_archive)) {
+  const bool has_archived_run = in_archive && kRetentionVariable.is_set(*in_archive);
+  if (options.recomputation.step) {
+    if (on_nodes) check_stored_recomputation(options.recomputation, *on_nodes, data_directory);
+    if (has_archived_run) check_stored_recomputation(options.recomputation, *in_archive, options.archive_directory);
+  }
+  if (on_nodes && has_archived_run) {
     const std::optional<RunOrigin> archived_origin = find_run_origin(*in_archive);
     if (!origin.value_or(RunOrigin{}).has_same_state(archived_origin.value_or(RunOrigin{}))) {
       throw_error("the run in {} started from {}, but that in the --archive directory from {}", data_directory.string(),
                   describe_run_origin(origin), describe_run_origin(archived_origin));
     }
   }
+  // The newest step of the source before that of --recompute may have changed since the start.
+  if (options.recomputation.step) return false;
   if (options.source.directories.empty() || (origin && may_name_origin(options.source, *origin))) return false;
   throw_error("{} holds a run that started from {}. Give a new {} for this --from, or omit --from to resume that run",
               (on_nodes ? data_directory : options.archive_directory).string(), describe_run_origin(origin),

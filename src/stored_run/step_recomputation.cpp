@@ -7,6 +7,7 @@
 #include "invocation/progress.h"
 #include "recovery/initial_data_check.h"
 #include "recovery/recomputation.h"
+#include "recovery/recomputation_request.h"
 #include "reference/reference.h"
 #include "stored_run/source_run.h"
 
@@ -52,7 +53,7 @@ ReferenceStart load_saved_start(Cluster& cluster, Step step) {
 /// Ascending, up to `last_step`.
 std::vector<Step> list_own_saved_steps(Cluster& cluster, Step last_step, const std::optional<RunOrigin>& origin) {
   std::vector<Step> steps;
-  for (const SavedStep& saved : cluster.list_saved_steps()) {
+  for (const SavedStep& saved : cluster.list_saved_steps(last_step)) {
     if (saved.step <= last_step && (!origin || saved.step > origin->step)) steps.push_back(saved.step);
   }
   return steps;
@@ -93,10 +94,12 @@ std::vector<PatchRecord> recompute_records(Cluster& cluster, const Workload& wor
   const Step final_step = commits.back().step;
   const Step source_step = start.step;
   std::vector<PatchRecord> result;
+  Step computed_step = source_step;
   ProgressDisplay progress;
   const auto check_step = [&](CommitRecord computed, const std::vector<PatchRecord>& records) {
     progress.show_terminal_line(
         [&] { return fmt::format("computing step {} of {}, from step {}", computed.step, final_step, source_step); });
+    computed_step = computed.step;
     if (computed.step == step) result = records;
     if (computed.step != commits.front().step) return;
     if (computed.step != final_step) computed.reductions = std::vector<ReductionResult>();
@@ -111,6 +114,7 @@ std::vector<PatchRecord> recompute_records(Cluster& cluster, const Workload& wor
                  .needs_records = [step](Step other) { return other == step; },
                  .on_step = check_step},
                 std::move(start));
+  if (!commits.empty()) throw Error(describe_early_end(computed_step, final_step));
   return result;
 }
 
@@ -178,6 +182,7 @@ void plan_cluster_recomputation(RunOptions& options, const ApplicationFactory& c
 
   std::ranges::move(read_checked_commits(cluster, Step{source.step.value_or(0)}, step),
                     std::back_inserter(recomputation.commits));
+  recomputation.request = format_recomputation_request(step, recomputation.commits.back());
   const Step final_step = recomputation.commits.back().step;
   // The final step is committed with any interval.
   std::uint64_t interval = step == final_step && recomputation.commits.size() > 1 ? 0 : step.value;

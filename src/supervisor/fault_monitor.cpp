@@ -37,7 +37,7 @@ void FaultMonitor::on_view(const ViewPointer& view) {
   view_ = view;
   relay_.select_recipients(*view);
   if (state_.first_epoch == Epoch{}) {
-    state_.first_epoch = view->get_epoch();
+    state_.first_epoch = find_first_epoch(node_.get_control().get_variables(), *view);
     if (view->get_id(0) == host_.get_process().get_node_id()) erase_earlier_invocations();
   }
   {
@@ -63,6 +63,11 @@ void FaultMonitor::on_commit(const CommitRecord& commit) {
 
 void FaultMonitor::on_status_change() {
   if (!view_) return;
+  {
+    const Step step = node_.get_control().get_status().get_completed_step() + 1;
+    const std::lock_guard guard(reporter_mutex_);
+    incident_template_.step = step;
+  }
   IncidentLog log = read_incident_log();
   // Before the first task, so that a node whose incidents never reach the log does not restart forever.
   if (phase_ != Phase::kLeaving) log.replace_incidents_of(config_.name, state_.incidents);
@@ -218,7 +223,8 @@ void FaultMonitor::erase_earlier_invocations() {
 
 IncidentLog FaultMonitor::read_incident_log() const {
   const ControlPlane& control = node_.get_control();
-  return {control.get_variables(), *view_, control.get_status().committed_step, state_.first_epoch};
+  return {control.get_variables(), *view_, control.get_status().committed_step, state_.first_epoch,
+          control.get_recovery_point()};
 }
 
 Duration FaultMonitor::get_longest_task_time() const {

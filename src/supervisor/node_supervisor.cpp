@@ -114,8 +114,13 @@ void NodeSupervisor::check_progress() {
       from_seconds(config_.process.max_pause_s))
     return;
   state_.stop_heartbeat.report_expired_pause();
-  request_stop(
-      fmt::format("{} has been paused for the --max-pause of {:g} s", config_.name, config_.process.max_pause_s));
+  const std::string reason =
+      fmt::format("{} has been paused for the --max-pause of {:g} s", config_.name, config_.process.max_pause_s);
+  if (node_.get_control().is_log_available()) return request_stop(reason);
+  // The run may be healthy, and only this node cut off.
+  state_.stop_reason = reason;
+  state_.stop_heartbeat.start_updates();
+  node_.get_control().exit_without_log();
 }
 
 void NodeSupervisor::complete_invocation(const std::function<void()>& callback) {

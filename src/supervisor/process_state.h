@@ -21,7 +21,7 @@ struct ImageState {
   [[nodiscard]] std::unique_ptr<Reexecution> prepare_reexecution() const;
 
   TimePoint start_time = std::chrono::steady_clock::now();
-  Epoch first_epoch;  ///< Of the first view of any incarnation.
+  Epoch first_epoch;  ///< From find_first_epoch, at the first view of any incarnation.
   Duration rejoin_delay{};
   std::vector<Incident> incidents;  ///< Those that ended earlier images.
 };

@@ -9,13 +9,14 @@ bool RestartLimit::admit_restart(TimePoint now) {
 }
 
 bool RejoinGate::may_rejoin(std::span<const RunStatus> statuses) {
-  std::optional<Step> step;
+  std::optional<Progress> progress;
   for (const RunStatus& status : statuses) {
     if (status.state == RunState::kRunning || status.state == RunState::kRecovering)
-      step = std::max(step, std::optional(status.committed_step));
+      progress = std::max(progress, std::optional(Progress(status.committed_step, status.get_completed_step())));
   }
-  if (!first_step_) first_step_ = step;
-  return !step || step > first_step_;
+  if (!first_progress_) first_progress_ = progress;
+  // The completed step also falls, when a recomputation begins that this node's records may make unnecessary.
+  return !progress || (progress->first >= first_progress_->first && progress != first_progress_);
 }
 
 Duration PauseMeter::add_interval(RunState state, Duration interval) {

@@ -33,14 +33,16 @@ class RestartLimit {
 };
 
 /// If a task has killed a node, it would kill its restarted process too, which has not seen the earlier losses. So that
-/// stays away until the run has committed a step, or cannot without it.
+/// stays away until the run has committed or recomputed a step, or cannot without it.
 class RejoinGate {
  public:
   /// Call periodically, with the statuses of the peers that answer.
   [[nodiscard]] bool may_rejoin(std::span<const RunStatus> statuses);
 
  private:
-  std::optional<Step> first_step_;
+  using Progress = std::pair<Step, Step>;  ///< The committed step, and RunStatus::get_completed_step.
+
+  std::optional<Progress> first_progress_;
 };
 
 /// Counts intervals instead of reading a clock, so that a suspension of the job does not expire a limit.

@@ -94,7 +94,7 @@ HostOutcome Host::run() {
                                                  1e9 * link.cpu_seconds_per_byte, link.bytes_per_second / 1e6));
   HostOutcome outcome = implementation_->process.get_outcome();
   outcome.has_abandoned_threads = has_abandoned_threads();
-  if (outcome.is_restart) return outcome;
+  // Also before a restart: the children may not have the log entry that has caused it.
   implementation_->rerouting_network.close_data_links();
   implementation_->network->shut_down(kFlushTimeout);
   return outcome;
