@@ -7,6 +7,12 @@
 #include "membership/overlay.h"
 
 namespace nudge {
+namespace {
+
+/// With two intervals between stored steps, more than a node computes ahead in a recomputation.
+constexpr std::uint64_t kMinLeadStepCount = 8;
+
+}  // namespace
 
 struct FatalTaskDetector::Announcement {
   static constexpr MessageTraits kTraits{Protocol::kDeadlock, 5, Lane::kControl, MessageScope::kAlways};
@@ -36,8 +42,13 @@ FatalTaskDetector::FatalTaskDetector(const EngineContext& context, const Recover
 
 void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former_table) {
   if (first_epoch_ == Epoch{}) first_epoch_ = find_first_epoch(context_.control.get_variables(), *view);
-  // The losses before this incarnation may be recent.
-  if (!view_) last_loss_time_ = context_.platform.clock.get_time();
+  if (!view_) {
+    // The losses before this incarnation may be recent.
+    last_loss_time_ = context_.platform.clock.get_time();
+    if (const std::optional<Recomputation>& recomputation = context_.control.get_recovery_point().recomputation)
+      recomputation_target_step_ = recomputation->get_target_step();
+    suspect_steps_after_recomputation(view->get_base_step());
+  }
   std::set<NodeId> lost_ids;
   if (view_) {
     const IncidentLog log = read_incident_log();
@@ -66,7 +77,17 @@ void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former
   update_suspects([&](SuspectCalls& calls) { calls.add_loss({std::move(lost_ids), former_table, step}); });
 }
 
+void FatalTaskDetector::suspect_steps_after_recomputation(Step durable_step) {
+  if (!recomputation_target_step_) return;
+  // Listening to the calls of all earlier steps would slow them down.
+  const std::uint64_t lead_step_count = 2 * context_.storage.get_stored_steps().get_interval() + kMinLeadStepCount;
+  if (durable_step + lead_step_count < *recomputation_target_step_) return;
+  update_suspects([&](SuspectCalls& calls) { calls.add_forgotten_losses(*recomputation_target_step_); });
+  recomputation_target_step_.reset();
+}
+
 void FatalTaskDetector::on_commit(Step step) {
+  suspect_steps_after_recomputation(step);
   if (suspect_calls_.get_loss_count() == 0 && !suspect_calls_.has_suspects()) return;
   update_suspects([&](SuspectCalls& calls) { calls.on_commit(step); });
 }

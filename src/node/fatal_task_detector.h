@@ -51,6 +51,9 @@ class FatalTaskDetector final : private CallListener {
   void announce_call(std::uint64_t serial);
   /// The call fails with `refusal` instead of running, unless that is empty.
   void release_call(std::uint64_t serial, const std::string& refusal);
+  /// A fatal task may have caused the recomputation. It runs again soon after `durable_step` has reached the last
+  /// commit.
+  void suspect_steps_after_recomputation(Step durable_step);
   void publish_calls_of(const Member& lost_member, const IncidentLog& log);
   /// The receivers of this node's heartbeats, whose links are open already.
   [[nodiscard]] const std::vector<NodeId>& find_witnesses();
@@ -66,6 +69,7 @@ class FatalTaskDetector final : private CallListener {
   std::map<std::uint64_t, OwnCall> own_calls_;                            ///< By serial.
   std::map<NodeId, std::map<std::uint64_t, RunningCall>> running_calls_;  ///< By node and serial.
   std::set<NodeId> returned_ids_;  ///< Lost during a call, and back since then, even if their node has left again.
+  std::optional<Step> recomputation_target_step_;  ///< Until its successors are suspect.
   TimePoint last_loss_time_;
   TimePoint next_start_time_;  ///< Suspect calls wait for this, or for the end of the recovery.
 

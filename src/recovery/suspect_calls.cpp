@@ -9,7 +9,7 @@ namespace {
 constexpr std::uint64_t kSuspectExtraStepCount = 8;
 
 bool has_lost_owner(const SuspectCalls::Loss& loss, const Application& application, ActivationId id) {
-  if (loss.table.maps.empty()) return id.step <= loss.step;
+  if (loss.table.maps.empty()) return loss.committed_step < id.step && id.step <= loss.step;
   return id.step <= loss.step + kSuspectExtraStepCount &&
          loss.node_ids.contains(loss.table.get_map(id.step).find_owner(application, id.patch));
 }
@@ -19,6 +19,11 @@ bool has_lost_owner(const SuspectCalls::Loss& loss, const Application& applicati
 void SuspectCalls::add_loss(Loss loss) {
   losses_.push_back(std::move(loss));
   ++uncommitted_loss_count_;
+}
+
+void SuspectCalls::add_forgotten_losses(Step committed_step) {
+  losses_.insert(losses_.begin(), kMinLossCount,
+                 {.step = committed_step + kSuspectExtraStepCount, .committed_step = committed_step});
 }
 
 void SuspectCalls::add_lost_loans(const std::vector<ActivationId>& activations) {

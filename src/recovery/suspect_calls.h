@@ -21,9 +21,12 @@ class SuspectCalls {
     std::set<NodeId> node_ids;  ///< Lost in one epoch.
     TileTable table;            ///< The last one before that epoch.
     Step step;                  ///< The last that had begun on this node.
+    Step committed_step{};      ///< Without a table, the calls after it up to `step` are suspect.
   };
 
   void add_loss(Loss loss);
+  /// Losses after `committed_step` have caused a recomputation, whose restart has erased their details.
+  void add_forgotten_losses(Step committed_step);
   /// This node had lent tasks of `activations` to a node that has failed.
   void add_lost_loans(const std::vector<ActivationId>& activations);
   /// A node was lost while it ran the call of `step` with this description.
