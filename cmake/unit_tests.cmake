@@ -37,6 +37,8 @@ nudge_add_test(disk_fault_campaign fault_campaign ARGUMENTS --disk-faults --seed
 nudge_add_test(turnover_campaign fault_campaign ARGUMENTS --turnover --seeds 60 --timeout 600)
 nudge_add_test(lost_records_campaign fault_campaign ARGUMENTS --lost-records --seeds 100 --timeout 600)
 nudge_add_test(kept_steps_campaign fault_campaign ARGUMENTS --kept-steps --seeds 60 --timeout 600)
+nudge_add_test(recomputed_step_before_its_release fault_campaign ARGUMENTS --kept-steps --first-seed 5000109 --seeds 1)
+nudge_add_test(prune_rule_of_the_nodes fault_campaign ARGUMENTS --kept-steps --first-seed 150 --seeds 1)
 nudge_add_test(unattended_campaign fault_campaign ARGUMENTS --unattended --seeds 60 --timeout 600)
 nudge_add_test(rack_campaign fault_campaign ARGUMENTS --nodes-per-rack 2 --first-seed 1000 --seeds 100 --timeout 600)
 nudge_add_test(marked_steps_campaign fault_campaign ARGUMENTS --marked-steps --seeds 150 --timeout 600)

@@ -333,10 +333,11 @@ void Archiver::store_step(Step step) {
     clear_error();
     finish_job();
   };
-  const bool is_last_step = progress_.end_time && step == context_.committed_step;
-  const InspectionDepth depth = is_last_step || is_repair_invocation_ || step == progress_.damaged_step
-                                    ? InspectionDepth::kContents
-                                    : InspectionDepth::kSizes;
+  // No release may follow that would read these steps back.
+  const bool is_last_check = progress_.end_time && (step == context_.committed_step || is_repair_invocation_ ||
+                                                    progress_.unreleased_steps.contains(step.value));
+  const InspectionDepth depth =
+      is_last_check || step == progress_.damaged_step ? InspectionDepth::kContents : InspectionDepth::kSizes;
   writer_.store_step(step, state_.kept_steps, depth, on_stored);
 }
 

@@ -8,8 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Each record takes several batches.
-constexpr PatchLayout kLargeRecordLayout{.patch_count = 1, .rewritten_bytes = 5 * kBatchTargetBytes / 2};
+/// Each record takes two batches, which are sent together.
+constexpr PatchLayout kLargeRecordLayout{.patch_count = 1, .rewritten_bytes = 3 * kBatchTargetBytes / 2};
 
 TEST(FalseDamage, SlowDisksListAllRecordsOfAStepThatIsStoredTwice) {
   StorageCluster cluster(3, {.patch_count = 90, .rewritten_bytes = kBatchTargetBytes});
