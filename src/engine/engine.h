@@ -45,6 +45,9 @@ class Engine final : private EngineQueries {
   void fail_modified_record(ActivationId id, std::optional<BlockId> block);
   /// Takes an activation that has not started, and makes it live or sends it to its owner. Drops a repeated one.
   void admit_activation(ActivationState state);
+  /// Also counts and traces the migration. The caller sends the result, and `recipient` passes it to receive_state.
+  [[nodiscard]] BufferChain encode_migration(const ActivationState& state, NodeId recipient);
+  void receive_state(const RoutedState& routed);
 
   /// Passes on what is in the ledger of the calling worker, and in those of the others if that completes anything.
   void apply_ledger(WorkerState& worker);
@@ -127,7 +130,6 @@ class Engine final : private EngineQueries {
   /// Returns its undelivered messages to the router.
   ActivationState remove_activation(const SafePoint& safe_point, Activation& activation);
   void send_to_owner(const ActivationState& state);
-  void receive_state(const RoutedState& routed);
   /// True if the activation was admitted before. Fails the run if it then had another state.
   bool is_repeated(const ActivationState& state);
 

@@ -50,15 +50,19 @@ ActivationState Engine::remove_activation(const SafePoint& safe_point, Activatio
   return state;
 }
 
-void Engine::send_to_owner(const ActivationState& state) {
+BufferChain Engine::encode_migration(const ActivationState& state, NodeId recipient) {
   BufferChain encoded_state = encode(state);
   ++context_.counters.migrations;
   context_.counters.migrated_bytes += get_size_bytes(encoded_state);
   if (context_.trace.is_recording()) {
     const Duration time = context_.platform.clock.get_time().time_since_epoch();
-    context_.trace.add_migration({state.id, time, router_.find_owner(state.id), get_size_bytes(encoded_state)});
+    context_.trace.add_migration({state.id, time, recipient, get_size_bytes(encoded_state)});
   }
-  router_.send_state({state.id, state.token, state.input_hash}, std::move(encoded_state));
+  return encoded_state;
+}
+
+void Engine::send_to_owner(const ActivationState& state) {
+  router_.send_state({state.id, state.token, state.input_hash}, encode_migration(state, router_.find_owner(state.id)));
 }
 
 void Engine::receive_state(const RoutedState& routed) {

@@ -90,7 +90,7 @@ struct RerunOrder {
   NUDGE_FIELDS(entries, has_survivors)
 };
 
-/// Answers a RerunOrder once its activations are live, or on their way to the owner.
+/// Answers a RerunOrder once its activations are live on the owner.
 struct RerunAcknowledgement {
   static constexpr MessageTraits kTraits{Protocol::kRecovery, 2};
   template <typename Archive>

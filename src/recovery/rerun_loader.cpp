@@ -5,10 +5,31 @@
 namespace nudge {
 namespace {
 
-/// Bounds the memory of records that have been read but not yet converted.
+/// The size of an initial patch is unknown before its creation, so the loads have a limit on their count too.
 constexpr std::size_t kMaxRunningLoads = 32;
+/// No load starts while the others hold this much plus a share of the node's patches. A load takes up to twice the
+/// size of its record.
+constexpr std::uint64_t kBaseLoadWindowBytes = 16 << 20;
+constexpr std::uint64_t kStateBytesPerLoadWindowByte = 4;
+constexpr std::uint64_t kLoadOverheadBytes = 4096;
 /// The initial patches that exist already are admitted in slices of this many, which take about a millisecond.
 constexpr std::size_t kMaxLoadsPerCallback = 256;
+
+/// From the holder of a record to the owner. It is not retained: after a failure, the record is loaded again.
+struct RerunState {
+  static constexpr MessageTraits kTraits{Protocol::kRecovery, 40, Lane::kMigration};
+  PatchId patch;
+  RoutedState state;
+  NUDGE_FIELDS(patch, state)
+};
+
+struct RerunStateReply {
+  static constexpr MessageTraits kTraits{Protocol::kRecovery, 41};
+  PatchId patch;
+  NUDGE_FIELDS(patch)
+};
+
+std::uint64_t count_load_bytes(const RecoveryEntry& entry) { return entry.size_bytes + kLoadOverheadBytes; }
 
 /// A share of the initial patches, and of the ids between them.
 std::optional<PatchRange> find_origin_range(const Application& application, std::optional<RecordShare> share) {
@@ -48,6 +69,13 @@ RerunLoader::RerunLoader(const EngineContext& context, Engine& engine, Dispatche
     }
     start_loads();
   });
+  context.messenger.subscribe<RerunState>([this](NodeId holder, const RerunState& message) {
+    engine_.receive_state(message.state);
+    context_.messenger.send(holder, RerunStateReply{message.patch});
+  });
+  context.messenger.subscribe<RerunStateReply>([this](NodeId, RerunStateReply reply) {
+    if (const auto sent = sent_loads_.extract(reply.patch)) complete_load(sent.mapped());
+  });
 }
 
 void RerunLoader::on_view(NodeId root, bool starts_from_checkpoint) {
@@ -55,7 +83,9 @@ void RerunLoader::on_view(NodeId root, bool starts_from_checkpoint) {
   starts_from_checkpoint_ = starts_from_checkpoint;
   queued_loads_.clear();
   unreadable_loads_.clear();
+  sent_loads_.clear();
   running_count_ = 0;
+  held_bytes_ = 0;
   has_paused_run_ = false;
 }
 
@@ -85,11 +115,15 @@ void RerunLoader::start_loads() {
   std::optional<SafePoint> safe_point;
   if (!queued_loads_.empty() && queued_loads_.front().entry.evidence != Evidence::kRecord)
     safe_point.emplace(engine_.get_core().get_workers());
-  for (std::size_t count = 0; running_count_ < kMaxRunningLoads && !queued_loads_.empty(); ++count) {
+  const std::uint64_t window_bytes =
+      kBaseLoadWindowBytes + engine_.get_table().get_live_bytes() / kStateBytesPerLoadWindowByte;
+  for (std::size_t count = 0; running_count_ < kMaxRunningLoads && held_bytes_ < window_bytes && !queued_loads_.empty();
+       ++count) {
     if (count == kMaxLoadsPerCallback) return start_timer_.start_unless_pending(Duration::zero());
     const Load load = std::move(queued_loads_.front());
     queued_loads_.pop_front();
     ++running_count_;
+    held_bytes_ += count_load_bytes(load.entry);
     start_load(load);
   }
 }
@@ -122,9 +156,9 @@ void RerunLoader::read_record(const Load& load) {
       if (!starts_from_checkpoint_) context_.messenger.send(root_, UnreadableRecord{});
     }
     --running_count_;
+    release_bytes(load);
     unreadable_loads_.push_back(load);
     retry_timer_.start_unless_pending(retry_interval_);
-    start_timer_.start_unless_pending(Duration::zero());
   });
 }
 
@@ -144,20 +178,32 @@ void RerunLoader::admit_patch(const Load& load, PatchState patch) {
 
 void RerunLoader::finish_load(const Load& load, std::optional<ActivationState> state) {
   NUDGE_CHECK(is_current(load) && running_count_ > 0 && load.order->remaining_count > 0);
-  if (state) {
-    NUDGE_CHECK(state->id == load.entry.summary.id);
-    if (load.order->has_survivors) state->last_repeated_step = engine_.get_router().get_interrupted_step();
+  --running_count_;
+  if (!state) return complete_load(load);
+  NUDGE_CHECK(state->id == load.entry.summary.id);
+  if (load.order->has_survivors) state->last_repeated_step = engine_.get_router().get_interrupted_step();
+  const NodeId owner = load.order->owner;
+  if (owner == context_.messenger.get_self()) {
     engine_.admit_activation(std::move(*state));
+    return complete_load(load);
   }
+  sent_loads_.emplace(state->id.patch, load);
+  context_.messenger.send(owner, RerunState{state->id.patch, {engine_.encode_migration(*state, owner)}});
+  if (!queued_loads_.empty()) start_timer_.start_unless_pending(Duration::zero());
+}
+
+void RerunLoader::complete_load(const Load& load) {
   if (--load.order->remaining_count == 0) {
     context_.messenger.send(load.order->owner, RerunAcknowledgement{});
   }
-  --running_count_;
-  if (!queued_loads_.empty()) {
-    start_timer_.start_unless_pending(Duration::zero());
-  } else if (has_paused_run_ && running_count_ == 0 && unreadable_loads_.empty()) {
+  release_bytes(load);
+  if (has_paused_run_ && queued_loads_.empty() && running_count_ == 0 && unreadable_loads_.empty())
     set_pause_reason({});
-  }
+}
+
+void RerunLoader::release_bytes(const Load& load) {
+  held_bytes_ -= count_load_bytes(load.entry);
+  if (!queued_loads_.empty()) start_timer_.start_unless_pending(Duration::zero());
 }
 
 void RerunLoader::set_pause_reason(const std::string& reason) {

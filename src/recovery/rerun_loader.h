@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "engine/dispatcher.h"
@@ -50,6 +51,9 @@ class RerunLoader {
   void submit_creation(const Load& load, std::function<PatchState()> create_patch);
   void admit_patch(const Load& load, PatchState patch);
   void finish_load(const Load& load, std::optional<ActivationState> state);
+  /// The activation is live on its owner, or is no longer needed.
+  void complete_load(const Load& load);
+  void release_bytes(const Load& load);
   void set_pause_reason(const std::string& reason);
   [[nodiscard]] bool is_current(const Load& load) const { return load.epoch == context_.messenger.get_epoch(); }
 
@@ -63,7 +67,9 @@ class RerunLoader {
   NodeId root_;
   std::deque<Load> queued_loads_;
   std::vector<Load> unreadable_loads_;
-  std::size_t running_count_ = 0;
+  std::map<PatchId, Load> sent_loads_;  ///< Their owners have not confirmed the states yet.
+  std::size_t running_count_ = 0;       ///< Without sent_loads_.
+  std::uint64_t held_bytes_ = 0;        ///< Of the running and the sent loads.
   bool starts_from_checkpoint_ = false;
   bool has_paused_run_ = false;
   Timer start_timer_;
