@@ -7,6 +7,9 @@ namespace {
 
 /// After this long without any answer, the next replicas are asked as well.
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
+/// Bounds the replies that wait in the holders' queues, and before the timers of this node's event loop.
+constexpr std::uint64_t kFetchWindowBytes = 16 << 20;
+constexpr std::uint64_t kRunOverheadBytes = 16 << 10;
 
 std::vector<NodeId> list_replicas_first(const View& view, const ReplicaDisks& replicas) {
   std::vector<std::pair<std::ptrdiff_t, NodeId>> candidates;
@@ -25,7 +28,8 @@ std::vector<NodeId> list_replicas_first(const View& view, const ReplicaDisks& re
 ChunkFetcher::ChunkFetcher(StorageContext& context)
     : context_(context), stall_timer_(context.platform.clock, [this] {
         for (auto& [request_id, run] : runs_) {
-          if (run.asked_count < kReplicaCount) ask_next_node(request_id, run);
+          stalled_nodes_.insert(run.get_node(run.asked_count - 1));
+          if (run.asked_count < std::min(kReplicaCount, run.nodes->size())) ask_next_node(request_id, run);
         }
         if (is_fetching()) stall_timer_.start(kStallTimeout);
       }) {
@@ -38,24 +42,41 @@ void ChunkFetcher::fetch_chunks(const std::vector<ChunkRequest>& requests, std::
     const auto nodes =
         std::make_shared<const std::vector<NodeId>>(list_replicas_first(*context_.view, request.replicas));
     for (const auto chunks : split_into_runs(request.chunks)) {
-      Run& run = runs_[++last_request_id_] = {
-          request.segment,
-          {chunks.begin(), chunks.end()},
-          {request.keys.lower_bound(chunks.front().offset), request.keys.upper_bound(chunks.back().offset)},
-          nodes};
-      ask_next_node(last_request_id_, run);
+      queued_runs_.push_back(
+          {request.segment,
+           {chunks.begin(), chunks.end()},
+           {request.keys.lower_bound(chunks.front().offset), request.keys.upper_bound(chunks.back().offset)},
+           nodes});
     }
   }
+  stalled_nodes_.clear();
+  start_runs();
   stall_timer_.start(kStallTimeout);
 }
 
+std::uint64_t ChunkFetcher::Run::count_window_bytes() const {
+  const Extent extent = get_run_extent(chunks);
+  return extent.end - extent.begin + kRunOverheadBytes;
+}
+
+void ChunkFetcher::start_runs() {
+  for (; !queued_runs_.empty() && requested_bytes_ < kFetchWindowBytes; queued_runs_.pop_front()) {
+    Run& run = runs_[++last_request_id_] = std::move(queued_runs_.front());
+    while (run.first_node_index + 1 < kReplicaCount && stalled_nodes_.contains(run.get_node(0))) ++run.first_node_index;
+    requested_bytes_ += run.count_window_bytes();
+    ask_next_node(last_request_id_, run);
+  }
+}
+
 void ChunkFetcher::cancel_fetch() {
+  queued_runs_.clear();
   runs_.clear();
+  requested_bytes_ = 0;
   chunks_ = {};
 }
 
 void ChunkFetcher::ask_next_node(std::uint64_t request_id, Run& run) {
-  context_.messenger.send((*run.nodes)[run.asked_count++],
+  context_.messenger.send(run.get_node(run.asked_count++),
                           ReadExtent{request_id, run.segment, get_run_extent(run.chunks)});
 }
 
@@ -66,14 +87,17 @@ void ChunkFetcher::receive_run(const ExtentReply& reply) {
   Run& run = found->second;
   bool is_complete = true;
   for (const ChunkExtent& chunk : run.chunks) {
-    const Buffer data = extract_verified_chunk(reply.bytes, run.chunks.front().offset, chunk);
+    const Buffer data = extract_stored_chunk(reply.bytes, run.chunks.front().offset, chunk);
     for (auto [entry, end] = run.keys.equal_range(chunk.offset); entry != end; ++entry) {
-      if (!data.empty()) chunks_.emplace(entry->second, data);
+      if (!data.empty())
+        chunks_.emplace(entry->second, Chunk{chunk.hash, data, entry->second.second, chunk.is_compressed});
       is_complete &= chunks_.contains(entry->second);
     }
   }
   if (is_complete || ++run.answered_count == run.nodes->size()) {
+    requested_bytes_ -= run.count_window_bytes();
     runs_.erase(found);
+    start_runs();
   } else if (run.asked_count < run.nodes->size()) {
     ask_next_node(found->first, run);
   }

@@ -3,15 +3,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "storage/context.h"
 #include "storage/messages.h"
 
 namespace nudge {
 
-using ChunkMap = absl::flat_hash_map<ChunkKey, Buffer>;
+/// The chunks are as they are stored, so some are frames.
+using ChunkMap = absl::flat_hash_map<ChunkKey, Chunk>;
 
 struct ChunkRequest {
   SegmentId segment;
@@ -37,15 +40,25 @@ class ChunkFetcher {
     std::vector<ChunkExtent> chunks;  ///< Contiguous.
     std::multimap<std::uint64_t, ChunkKey> keys;
     std::shared_ptr<const std::vector<NodeId>> nodes;  ///< In the order in which they are asked.
+    std::size_t first_node_index = 0;                  ///< The nodes before it were stalled, and are asked last.
     std::size_t asked_count = 0;
     std::size_t answered_count = 0;
+
+    [[nodiscard]] NodeId get_node(std::size_t index) const {
+      return (*nodes)[(first_node_index + index) % nodes->size()];
+    }
+    [[nodiscard]] std::uint64_t count_window_bytes() const;
   };
 
+  void start_runs();
   void ask_next_node(std::uint64_t request_id, Run& run);
   void receive_run(const ExtentReply& reply);
 
   StorageContext& context_;
-  std::map<std::uint64_t, Run> runs_;  ///< By request id.
+  std::deque<Run> queued_runs_;
+  std::map<std::uint64_t, Run> runs_;  ///< Those that have been requested, by request id.
+  std::uint64_t requested_bytes_ = 0;  ///< Of runs_.
+  std::set<NodeId> stalled_nodes_;     ///< Of this fetch.
   std::uint64_t last_request_id_ = 0;
   ChunkMap chunks_;
   std::function<void(ChunkMap)> callback_;

@@ -1,7 +1,6 @@
 // The part of RecordWriter that finds the unchanged chunks which a new segment lacks.
 #include <algorithm>
 
-#include "storage/chunk_codec.h"
 #include "storage/record_writer.h"
 
 namespace nudge {
@@ -24,25 +23,24 @@ bool RecordWriter::supply_missing_chunks(RecordGroup& group, const ReplicatedSeg
   }
   if (missing_chunks.empty()) return true;
 
-  const auto offer_chunk = [&](const ChunkKey& key, const Buffer& data) {
-    if (const auto found = missing_chunks.find(key); found != missing_chunks.end()) found->second = data;
+  const auto offer_chunk = [&](const Chunk& chunk) {
+    if (const auto found = missing_chunks.find(chunk.get_key()); found != missing_chunks.end()) found->second = chunk;
   };
-  for (const auto& [key, data] : fetched_chunks_) offer_chunk(key, data);
+  for (const auto& [key, chunk] : fetched_chunks_) offer_chunk(chunk);
   for (auto& [step, other] : groups_) {
     for (const Chunk* chunk : list_chunks(other.records)) {
-      if (chunk->data.empty() || !missing_chunks.contains(chunk->get_key())) continue;
-      offer_chunk(chunk->get_key(),
-                  chunk->is_compressed ? decompress_chunk(chunk->data.get_bytes(), chunk->hash) : chunk->data);
+      if (!chunk->data.empty()) offer_chunk(*chunk);
     }
   }
   for (Chunk* chunk : list_chunks(group.records)) {
     const auto found = missing_chunks.find(chunk->get_key());
     if (!chunk->data.empty() || found == missing_chunks.end()) continue;
-    chunk->data = found->second;
+    chunk->data = found->second.data;
+    chunk->is_compressed = found->second.is_compressed;
     group.data_bytes += chunk->data.size();
     held_bytes_ += chunk->data.size();
   }
-  absl::erase_if(missing_chunks, [](const auto& entry) { return !entry.second.empty(); });
+  absl::erase_if(missing_chunks, [](const auto& entry) { return !entry.second.data.empty(); });
   if (!missing_chunks.empty()) fetch_missing_chunks(group, missing_chunks);
   return missing_chunks.empty();
 }

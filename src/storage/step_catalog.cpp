@@ -9,6 +9,9 @@
 namespace nudge {
 namespace {
 
+/// Each run is decompressed in its own callback. More of them would be queued before the event loop's timers.
+constexpr std::size_t kMaxRunningReadsPerRecord = 8;
+
 /// As split_into_runs, for the chunks of `blocks`.
 std::vector<std::span<const ChunkExtent>> select_runs(const StoredRecord& record, const std::vector<BlockId>& blocks) {
   if (blocks.empty()) return split_into_runs(record.chunks);
@@ -52,13 +55,15 @@ ReadFunction create_blocking_read_function(Disk& disk) {
 std::vector<std::span<const ChunkExtent>> split_into_runs(std::span<const ChunkExtent> chunks) {
   std::vector<std::span<const ChunkExtent>> runs;
   std::size_t begin = 0;
+  std::uint64_t content_bytes = 0;
   for (std::size_t end = 1; end <= chunks.size(); ++end) {
-    const Extent extent = get_run_extent(chunks.subspan(begin, end - begin));
-    if (end < chunks.size() && chunks[end].offset == extent.end && extent.end - extent.begin < kBatchTargetBytes) {
+    const ChunkExtent& last = chunks[end - 1];
+    content_bytes += last.is_compressed ? kChunkSizeBytes : last.size_bytes;
+    if (end < chunks.size() && chunks[end].offset == last.offset + last.size_bytes && content_bytes < kBatchTargetBytes)
       continue;
-    }
     runs.push_back(chunks.subspan(begin, end - begin));
     begin = end;
+    content_bytes = 0;
   }
   return runs;
 }
@@ -71,11 +76,6 @@ Buffer extract_stored_chunk(const Buffer& run_bytes, std::uint64_t run_offset, c
   if (chunk.offset - run_offset + chunk.size_bytes > run_bytes.size()) return {};
   Buffer data = run_bytes.slice(chunk.offset - run_offset, chunk.size_bytes);
   return chunk.matches_bytes(data.get_bytes()) ? data : Buffer();
-}
-
-Buffer extract_verified_chunk(const Buffer& run_bytes, std::uint64_t run_offset, const ChunkExtent& chunk) {
-  const Buffer data = extract_stored_chunk(run_bytes, run_offset, chunk);
-  return chunk.is_compressed ? decompress_chunk(data.get_bytes(), chunk.hash) : data;
 }
 
 StepCatalog::StepCatalog(Step step, std::vector<SegmentFile> files, ReadFunction read, CorruptionHandler on_corruption,
@@ -160,32 +160,68 @@ void StepCatalog::read_records(const std::vector<PatchId>& patches,
   }
 }
 
+/// Reads the runs of one entry, a few at a time, and passes on to the next entry if that is corrupt.
+class StepCatalog::RecordRead : public std::enable_shared_from_this<RecordRead> {
+ public:
+  RecordRead(CatalogPointer catalog, std::size_t index, RecordCallback callback, std::vector<BlockId> blocks)
+      : catalog_(std::move(catalog)),
+        index_(index),
+        callback_(std::move(callback)),
+        blocks_(std::move(blocks)),
+        runs_(select_runs(get_entry().record, blocks_)),
+        record_{catalog_->step_} {
+    get_entry().record.copy_to(record_);
+  }
+
+  void start_reads() {
+    // A read may call back inside the call.
+    if (std::exchange(is_starting_, true)) return;
+    while (started_count_ < runs_.size() && started_count_ < finished_count_ + kMaxRunningReadsPerRecord) {
+      const std::span<const ChunkExtent> run = runs_[started_count_++];
+      const Extent extent = get_run_extent(run);
+      catalog_->read_(get_entry().file->name, extent.begin, extent.end - extent.begin,
+                      [self = shared_from_this(), run](const Buffer& bytes) { self->finish_read(run, bytes); });
+    }
+    is_starting_ = false;
+    if (finished_count_ < runs_.size()) return;
+    if (is_record_intact(record_, read_chunk_count_)) return callback_(std::move(record_));
+    record_.chunks = {};
+    catalog_->on_corruption_(get_entry().file->id);
+    catalog_->read_entry(index_ + 1, record_.patch, callback_, blocks_);
+  }
+
+ private:
+  [[nodiscard]] const Entry& get_entry() const { return catalog_->entries_[index_]; }
+
+  void finish_read(std::span<const ChunkExtent> run, const Buffer& bytes) {
+    for (const ChunkExtent& extent : run) {
+      Chunk& chunk = record_.chunks[&extent - get_entry().record.chunks.data()];
+      chunk.data = extract_stored_chunk(bytes, run.front().offset, extent);
+      chunk.is_compressed = extent.is_compressed && catalog_->keeps_frames_;
+      if (extent.is_compressed && !chunk.is_compressed)
+        chunk.data = decompress_chunk(chunk.data.get_bytes(), chunk.hash);
+    }
+    read_chunk_count_ += std::ssize(run);
+    ++finished_count_;
+    start_reads();
+  }
+
+  CatalogPointer catalog_;
+  std::size_t index_;
+  RecordCallback callback_;
+  std::vector<BlockId> blocks_;
+  std::vector<std::span<const ChunkExtent>> runs_;
+  PatchRecord record_;
+  std::size_t started_count_ = 0;
+  std::size_t finished_count_ = 0;
+  std::ptrdiff_t read_chunk_count_ = 0;
+  bool is_starting_ = false;
+};
+
 void StepCatalog::read_entry(std::size_t index, PatchId patch, RecordCallback callback,
                              const std::vector<BlockId>& blocks) const {
   if (index == entries_.size() || entries_[index].record.patch != patch) return callback(std::nullopt);
-  const Entry& entry = entries_[index];
-  const auto record = std::make_shared<PatchRecord>(PatchRecord{step_});
-  entry.record.copy_to(*record);
-  const auto runs = select_runs(entry.record, blocks);
-  std::ptrdiff_t chunk_count = 0;
-  for (const std::span<const ChunkExtent> run : runs) chunk_count += std::ssize(run);
-  const auto join = create_join(
-      runs.size(), [self = shared_from_this(), record, index, chunk_count, blocks, callback = std::move(callback)] {
-        if (is_record_intact(*record, chunk_count)) return callback(std::move(*record));
-        self->on_corruption_(self->entries_[index].file->id);
-        self->read_entry(index + 1, record->patch, callback, blocks);
-      });
-  for (const std::span<const ChunkExtent> run : runs) {
-    const Extent extent = get_run_extent(run);
-    Chunk* const outputs = record->chunks.data() + (run.data() - entry.record.chunks.data());
-    read_(entry.file->name, extent.begin, extent.end - extent.begin, [this, run, outputs, join](const Buffer& bytes) {
-      for (std::size_t i = 0; i < run.size(); ++i) {
-        outputs[i].data = (keeps_frames_ ? extract_stored_chunk : extract_verified_chunk)(bytes, run[0].offset, run[i]);
-        outputs[i].is_compressed = keeps_frames_ && run[i].is_compressed;
-      }
-      join();
-    });
-  }
+  std::make_shared<RecordRead>(shared_from_this(), index, std::move(callback), blocks)->start_reads();
 }
 
 }  // namespace nudge

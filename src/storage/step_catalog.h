@@ -28,15 +28,12 @@ using ReadFunction = std::function<void(const std::string& name, std::uint64_t o
                                         std::function<void(Buffer)> callback)>;
 [[nodiscard]] ReadFunction create_blocking_read_function(Disk& disk);
 
-/// Splits `chunks` into runs that are contiguous in the segment and fit one read.
+/// Splits `chunks` into runs that are contiguous in the segment and fit one read, also when decompressed.
 [[nodiscard]] std::vector<std::span<const ChunkExtent>> split_into_runs(std::span<const ChunkExtent> chunks);
 [[nodiscard]] Extent get_run_extent(std::span<const ChunkExtent> run);
 /// Returns the part of `run_bytes`, which start at `run_offset`, that is `chunk`, as it is stored. Returns no bytes if
 /// it is corrupt.
 [[nodiscard]] Buffer extract_stored_chunk(const Buffer& run_bytes, std::uint64_t run_offset, const ChunkExtent& chunk);
-/// The same, decompressed.
-[[nodiscard]] Buffer extract_verified_chunk(const Buffer& run_bytes, std::uint64_t run_offset,
-                                            const ChunkExtent& chunk);
 
 struct ListedRecord {
   RecordSummary summary;
@@ -77,6 +74,8 @@ class StepCatalog : public std::enable_shared_from_this<StepCatalog> {
     StoredRecord record;
     const SegmentFile* file;
   };
+
+  class RecordRead;
 
   /// The index of the first entry that does not precede `patch`.
   [[nodiscard]] std::size_t find_entry(PatchId patch) const;
