@@ -13,10 +13,11 @@ constexpr PatchLayout kLargeRecordLayout{.patch_count = 1, .rewritten_bytes = 3 
 
 TEST(FalseDamage, SlowDisksListAllRecordsOfAStepThatIsStoredTwice) {
   StorageCluster cluster(3, {.patch_count = 90, .rewritten_bytes = kBatchTargetBytes});
-  // Node 1 stores its records, and dies before the last node has computed its own.
+  ASSERT_TRUE(cluster.commit_steps(1));
+  // Node 1 appends its records to the segment of step 1, and dies before the last node has computed its own.
   for (std::uint64_t index = 1; index < 90; index += 3)
-    cluster.get_storage(1).write_record(cluster.create_record({1}, index));
-  ASSERT_FALSE(cluster.wait_for_commit({1}, 5s));
+    cluster.get_storage(1).write_record(cluster.create_record({2}, index));
+  ASSERT_FALSE(cluster.wait_for_commit({2}, 5s));
   cluster.restart_node(1);
   cluster.start_epoch();
   ASSERT_TRUE(cluster.commit_steps(1));

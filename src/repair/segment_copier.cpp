@@ -65,8 +65,8 @@ void SegmentCopier::copy_next_window() {
   window_bytes_ = 0;
   const CopySegment& order = current_order_.value();
   window_priority_ = order.priority;
-  const auto send_batch = [this, target = order.target](Buffer bytes) {
-    if (!bytes.empty()) return context_.messenger.send(target, AppendBatches{true, ByteString{{std::move(bytes)}}});
+  const auto send_batch = [this, target = order.target, step = order.last_step](Buffer bytes) {
+    if (!bytes.empty()) return context_.messenger.send(target, AppendBatches{step, ByteString{{std::move(bytes)}}});
     finish_batch(false);
   };
   for (const BatchLocation& batch : batches) {

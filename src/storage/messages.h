@@ -77,12 +77,12 @@ struct ByteString {
   }
 };
 
-/// Idempotent. Each batch is answered by AppendReply, or by RepairReply if `is_repair`.
+/// Idempotent. Each batch is answered by AppendReply, or by RepairReply if it is a repair.
 struct AppendBatches {
   static constexpr MessageTraits kTraits = create_traits(StorageMessage::kAppendBatches, Lane::kBulk);
-  bool is_repair = false;
+  std::optional<Step> repaired_step;  ///< For a repair: the newest saved step that the complete copy will have.
   ByteString batches;  ///< Concatenated, and the last field, so that the transport delivers them page-aligned.
-  NUDGE_FIELDS(is_repair, batches)
+  NUDGE_FIELDS(repaired_step, batches)
 };
 
 struct AppendReply {

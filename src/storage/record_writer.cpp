@@ -298,7 +298,7 @@ bool RecordWriter::withdraw_modified_groups(const ReplicatedSegment& segment) {
 }
 
 void RecordWriter::abandon_segment(const SegmentPointer& segment, bool rewrites_synced_groups) {
-  segment->abandon_batches();
+  segment->abandon_batches(rewrites_synced_groups);
   close_segment(segment);
   for (auto& [step, group] : groups_) {
     if (group.segment == segment && (rewrites_synced_groups || !group.is_synced())) group.segment = nullptr;

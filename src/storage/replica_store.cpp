@@ -13,6 +13,8 @@ constexpr std::size_t kCachedCatalogCount = 3;
 constexpr Duration kRepairIdleTimeout = 30s;
 constexpr Duration kFailureMemory = 5s;
 constexpr Duration kDeletionRetryInterval = 5s;
+/// The survivors of a loss store the whole state again, and the lost nodes' share of it too.
+constexpr std::uint64_t kNextStepSpaceFactor = 2;
 constexpr const char* kCorruptBatchError = "a received batch does not match its hashes";
 
 }  // namespace
@@ -25,12 +27,13 @@ ReplicaStore::ReplicaStore(StorageContext& context, Callbacks callbacks)
       rescanner_(context.platform.clock, monitor_,
                  {std::bind_front(&ReplicaStore::needs_rescanned_batch, this),
                   std::bind_front(&ReplicaStore::index_rescanned_batch, this)}),
-      deletion_timer_(context.platform.clock, [this] { retry_deletions(); }) {
+      deletion_timer_(context.platform.clock, [this] { retry_deletions(); }),
+      repair_timer_(context.platform.clock, [this] { delete_dropped_segments(); }) {
   for (const FileInfo& file : disk_.list_files()) {
     if (is_segment_name(file.name)) index_file(file);
   }
   context.messenger.subscribe<AppendBatches>([this](NodeId source, const AppendBatches& message) {
-    append_batches({source, message.is_repair}, message.batches.pieces);
+    append_batches({source, message.repaired_step}, message.batches.pieces);
   });
   context.messenger.subscribe<DiscardSegment>([this](NodeId source, DiscardSegment message) {
     discard_segment({source, message.sequence});
@@ -45,7 +48,11 @@ void ReplicaStore::index_file(const FileInfo& file) {
     context_.log(LogLevel::kWarning, "cannot read a part of {}: trying again later", file.name);
     rescanner_.add_file(file.name);
   });
-  if (!index) return context_.log(LogLevel::kWarning, "segment file {} has no intact batch", file.name);
+  if (!index) {
+    const std::optional<SegmentId> id = find_unwritten_segment(disk_, file);
+    if (id && !partly_indexed_names_.contains(file.name)) return batchless_files_.push_back(*id);
+    return context_.log(LogLevel::kWarning, "segment file {} has no intact batch", file.name);
+  }
   index->read_digests(disk_);
   const std::uint64_t last_offset = index->get_batches().back().offset;
   for (const BatchLocation& batch : index->get_batches()) {
@@ -56,6 +63,7 @@ void ReplicaStore::index_file(const FileInfo& file) {
   if (index->has_unreadable_batch()) rescanner_.add_file(file.name);
   const SegmentId id = index->get_id();
   segments_.emplace(id, std::move(*index));
+  inherited_segments_.insert(id);
 }
 
 const SegmentIndex* ReplicaStore::find_segment(const SegmentId& id) const {
@@ -95,13 +103,13 @@ void ReplicaStore::handle_disk_change() {
 
 bool ReplicaStore::report_stall(const Requester& requester, const SegmentId& id) {
   if (context_.find_member(requester.id) == nullptr) return false;
-  if (requester.is_repair) {
+  if (requester.is_repair()) {
     context_.messenger.send(requester.id, RepairReply{false});
   } else {
     context_.messenger.send(requester.id,
                             AppendReply{.segment = id, .disk_error = get_disk_problem(), .is_stalled = true});
   }
-  return !requester.is_repair;
+  return !requester.is_repair();
 }
 
 void ReplicaStore::append_batches(const Requester& requester, const BufferChain& batches) {
@@ -129,9 +137,13 @@ void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& h
     return send_append_reply(requester, header, problem);
   }
   if (offset == 0) replacement_deadlines_.erase(header.segment);
-  if (requester.is_repair && replacement_deadlines_.contains(header.segment))
+  if (requester.is_repair() && replacement_deadlines_.contains(header.segment))
     return send_append_reply(requester, header, "the segment has been compacted");
-  if (requester.is_repair) repair_deadlines_[header.segment] = context_.platform.clock.get_time() + kRepairIdleTimeout;
+  if (requester.repaired_step) {
+    running_repairs_[header.segment] = {*requester.repaired_step,
+                                        context_.platform.clock.get_time() + kRepairIdleTimeout};
+    repair_timer_.start_unless_pending(kDeletionRetryInterval);
+  }
   max_batch_bytes_ = std::max(max_batch_bytes_, size_bytes);
 
   // A batch is never written twice: a power loss during the second write could tear the acknowledged first.
@@ -143,7 +155,8 @@ void ReplicaStore::append_batch(const Requester& requester, const BatchHeader& h
     if (std::ranges::count(found->second, requester) == 0) found->second.push_back(requester);
     return;
   }
-  if (const std::string error = explain_missing_space(size_bytes); !error.empty()) {
+  if (const std::string error = explain_missing_space(size_bytes + count_reserved_bytes(requester, header.segment));
+      !error.empty()) {
     return send_append_reply(requester, header, error);
   }
   // This node's own batches share their bytes with running patches.
@@ -219,7 +232,7 @@ void ReplicaStore::report_write_error(std::error_code error) {
 void ReplicaStore::send_append_reply(const Requester& requester, const BatchHeader& header,
                                      const std::string& disk_error, bool is_corrupt) {
   if (context_.find_member(requester.id) == nullptr) return;
-  if (requester.is_repair) return context_.messenger.send(requester.id, RepairReply{disk_error.empty()});
+  if (requester.is_repair()) return context_.messenger.send(requester.id, RepairReply{disk_error.empty()});
   const std::uint64_t end_offset = header.location.get_end_offset();
   const SegmentIndex* segment = find_segment(header.segment);
   const bool is_stored =
@@ -237,6 +250,27 @@ void ReplicaStore::probe_disk(NodeId source, std::uint64_t size_bytes) {
 std::string ReplicaStore::explain_missing_space(std::uint64_t size_bytes) const {
   if (disk_.get_free_bytes() >= kReservedDiskBytes + unfinished_bytes_ + size_bytes) return "";
   return "the disk is full";
+}
+
+std::uint64_t ReplicaStore::count_reserved_bytes(const Requester& requester, const SegmentId& id) const {
+  const RunSettings& settings = context_.control.get_settings();
+  const bool awaits_commit = context_.committed_step < settings.final_step && !context_.has_run_ended() &&
+                             context_.view->get_size() >= kReplicaCount;
+  if (!requester.repaired_step || id.is_checkpoint() || !awaits_commit ||
+      (settings.keep_last == 0 && settings.keep_every == 0) ||
+      context_.retention.get_target_state().is_kept(*requester.repaired_step)) {
+    return 0;
+  }
+  // A segment's largest step has all unchanged chunks, as the first step of its successor will.
+  std::uint64_t next_step_bytes = 0;
+  for (const auto& [segment_id, segment] : segments_) {
+    const bool is_current = segment.get_batches().front().step <= context_.committed_step &&
+                            segment.get_batches().back().step >= context_.committed_step;
+    if (!is_current && segment_id != id) continue;
+    const bool is_from_repair = segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount;
+    next_step_bytes += segment.count_largest_step_bytes() * (is_from_repair ? 1 : kNextStepSpaceFactor);
+  }
+  return next_step_bytes * count_members_on_host(*context_.view, *context_.find_member(context_.messenger.get_self()));
 }
 
 void ReplicaStore::open_catalog(Step step, std::function<void(CatalogPointer)> callback) {
@@ -302,14 +336,23 @@ void ReplicaStore::index_rescanned_batch(const BatchHeader& header, bool is_inta
 
 void ReplicaStore::delete_dropped_segments() {
   const TimePoint now = context_.platform.clock.get_time();
-  std::erase_if(repair_deadlines_, [&](const auto& entry) { return entry.second < now; });
+  std::erase_if(running_repairs_, [&](const auto& entry) {
+    return entry.second.deadline < now ||
+           (context_.retention.is_deletable(entry.second.step) && !has_unfinished_append(entry.first));
+  });
+  if (!running_repairs_.empty()) repair_timer_.start_unless_pending(kDeletionRetryInterval);
+  for (const SegmentId& id : std::exchange(batchless_files_, {})) remove_unindexed_file(id);
   std::erase_if(replacement_deadlines_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(segments_, [&](const auto& entry) {
     if (!is_deletable(entry.second)) return false;
     remove_file(entry.first);
     return true;
   });
-  std::erase_if(catalogs_, [&](const auto& cached) { return context_.retention.is_deletable(cached->step); });
+  inherited_segments_.clear();
+  std::erase_if(catalogs_, [&](const auto& cached) {
+    return context_.retention.is_deletable(cached->step) ||
+           cached->step > std::max(context_.durable_step, context_.committed_step);
+  });
 }
 
 bool ReplicaStore::replace_segment(const SegmentIndex& source, const SegmentIndex& compacted) {
@@ -386,10 +429,18 @@ bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
   }
   if (has_recomputation_base(segment)) return false;
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
-         !repair_deadlines_.contains(segment.get_id()) &&
-         std::ranges::all_of(segment.get_batches(), [&](const BatchLocation& batch) {
-           return batch.step < deletion_limit_ && context_.retention.is_deletable(batch.step);
-         });
+         !running_repairs_.contains(segment.get_id()) &&
+         (is_orphaned(segment) || std::ranges::all_of(segment.get_batches(), [&](const BatchLocation& batch) {
+            return batch.step < deletion_limit_ && context_.retention.is_deletable(batch.step);
+          }));
+}
+
+bool ReplicaStore::is_orphaned(const SegmentIndex& segment) const {
+  // A commit counts only the records that members of its epoch have written to members of that epoch.
+  const Step last_needed_step = std::max(context_.committed_step, context_.durable_step);
+  return std::ranges::all_of(segment.get_batches(),
+                             [&](const BatchLocation& batch) { return batch.step > last_needed_step; }) &&
+         (context_.find_member(segment.get_id().writer) == nullptr || inherited_segments_.contains(segment.get_id()));
 }
 
 }  // namespace nudge

@@ -71,8 +71,14 @@ class ReplicaStore {
  private:
   struct Requester {
     NodeId id;
-    bool is_repair = false;
+    std::optional<Step> repaired_step;  ///< See AppendBatches.
+
+    [[nodiscard]] bool is_repair() const { return repaired_step.has_value(); }
     friend bool operator==(const Requester&, const Requester&) = default;
+  };
+  struct RunningRepair {
+    Step step;  ///< See AppendBatches::repaired_step.
+    TimePoint deadline;
   };
   struct CachedCatalog {
     Step step;
@@ -106,6 +112,10 @@ class ReplicaStore {
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.
   [[nodiscard]] std::string explain_missing_space(std::uint64_t size_bytes) const;
+  /// What a batch of `requester` must leave free for the commits that let retention delete its segment.
+  [[nodiscard]] std::uint64_t count_reserved_bytes(const Requester& requester, const SegmentId& id) const;
+  /// True if `segment` has only uncommitted steps, which are stored again because its writer or this replica was lost.
+  [[nodiscard]] bool is_orphaned(const SegmentIndex& segment) const;
   [[nodiscard]] bool has_unfinished_append(const SegmentId& id) const;
   [[nodiscard]] bool is_deletable(const SegmentIndex& segment) const;
 
@@ -118,8 +128,10 @@ class ReplicaStore {
   std::map<SegmentId, SegmentIndex> segments_;
   std::map<std::pair<SegmentId, std::uint64_t>, std::vector<Requester>> unfinished_appends_;  ///< By batch offset.
   std::uint64_t unfinished_bytes_ = 0;
-  /// A copy under repair may hold only dropped steps so far, and is not deleted before this time.
-  std::map<SegmentId, TimePoint> repair_deadlines_;
+  /// A copy under repair may hold only dropped steps so far. It stays until its deadline, or until its step is dropped.
+  std::map<SegmentId, RunningRepair> running_repairs_;
+  std::set<SegmentId> inherited_segments_;  ///< Found at start-up. Empty after the first view.
+  std::vector<SegmentId> batchless_files_;  ///< Found at start-up, and deleted in the first view.
   std::optional<SegmentId> compaction_output_;
   std::set<std::string> partly_indexed_names_;  ///< Their scan at start-up had a read error.
   std::set<SegmentId> discarded_segments_;      ///< Deleted after their unfinished appends.
@@ -130,6 +142,7 @@ class ReplicaStore {
   std::uint64_t max_batch_bytes_ = kBatchTargetBytes;     ///< Of all that this disk was asked to store.
   std::vector<std::shared_ptr<CachedCatalog>> catalogs_;  ///< Oldest first.
   Timer deletion_timer_;
+  Timer repair_timer_;
 };
 
 }  // namespace nudge

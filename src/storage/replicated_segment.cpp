@@ -125,9 +125,11 @@ void ReplicatedSegment::resend_batches() {
     send_batches_after(acknowledged_offsets_[index], {replicas_[index]});
 }
 
-void ReplicatedSegment::abandon_batches() {
+void ReplicatedSegment::abandon_batches(bool rewrites_synced_records) {
   unacknowledged_.clear();
-  if (std::exchange(is_abandoned_, true) || synced_offset_ >= first_records_end_offset_) return;
+  is_abandoned_ = true;
+  if (is_discarded_ || bytes_by_step_.empty()) return;
+  if (synced_offset_ >= first_records_end_offset_ && !rewrites_synced_records) return;
   // The writer has released the records of a durable step, and later ones may refer to their chunks.
   if (bytes_by_step_.begin()->first <= context_.durable_step) return;
   is_discarded_ = true;

@@ -27,9 +27,9 @@ class ReplicatedSegment {
   [[nodiscard]] bool awaits_stalled_replica() const { return !unacknowledged_.empty() && !stalled_replicas_.empty(); }
   /// For a new epoch, which has dropped the messages of the previous one.
   void resend_batches();
-  /// Stops waiting for the unacknowledged batches. What was acknowledged stays valid, unless the first appended records
-  /// are not synced yet. No commit can then depend on the segment, so the replicas are told to delete it.
-  void abandon_batches();
+  /// Stops waiting for the unacknowledged batches. The replicas are told to delete the segment if no commit can depend
+  /// on it: none of its steps is durable, and its first records are not synced or `rewrites_synced_records`.
+  void abandon_batches(bool rewrites_synced_records);
   /// After the last append_records.
   void finish_appending() { encoder_.release_copied_chunks(); }
   [[nodiscard]] bool is_discarded() const { return is_discarded_; }

@@ -1,6 +1,8 @@
 #include "storage/segment_index.h"
 
 #include <algorithm>
+#include <charconv>
+#include <map>
 
 namespace nudge {
 namespace {
@@ -119,6 +121,14 @@ std::optional<BatchLocation> SegmentIndex::find_intact_batch(std::uint64_t offse
   return found == batches_.end() ? std::nullopt : std::optional(*found);
 }
 
+std::uint64_t SegmentIndex::count_largest_step_bytes() const {
+  std::map<Step, std::uint64_t> bytes_by_step;
+  std::uint64_t max_bytes = 0;
+  for (const BatchLocation& batch : batches_)
+    max_bytes = std::max(max_bytes, bytes_by_step[batch.step] += batch.get_end_offset() - batch.offset);
+  return max_bytes;
+}
+
 std::uint8_t SegmentIndex::get_copy_index(DiskId disk) const {
   return static_cast<std::uint8_t>(std::ranges::find(replicas_, disk) - replicas_.begin());
 }
@@ -158,6 +168,17 @@ std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file, const
     offset = header->location.get_end_offset();
   }
   return index;
+}
+
+std::optional<SegmentId> find_unwritten_segment(Disk& disk, const FileInfo& file) {
+  SegmentId id;
+  const char* const end = file.name.data() + file.name.size();
+  const char* const separator = std::from_chars(file.name.data(), end, id.writer.value, 16).ptr;
+  if (separator != end) std::from_chars(separator + 1, end, id.sequence);
+  if (format_segment_name(id) != file.name) return std::nullopt;
+  if (file.size_bytes == 0) return id;
+  const auto header = decode_batch_header({read_or_return_empty(disk, file.name, 0, kBatchHeaderBytes)});
+  return header && header->segment != id ? std::optional(id) : std::nullopt;
 }
 
 bool verify_batch(Disk& disk, const SegmentIndex& segment, const BatchLocation& batch) {

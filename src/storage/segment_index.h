@@ -55,6 +55,7 @@ class SegmentIndex {
   /// The first batch at or after `offset` that is not known to be corrupt.
   [[nodiscard]] std::optional<BatchLocation> find_intact_batch(std::uint64_t offset) const;
   [[nodiscard]] const std::vector<Extent>& get_intact_extents() const { return intact_extents_; }
+  [[nodiscard]] std::uint64_t count_largest_step_bytes() const;
   /// The position of `disk` among the replicas, or kReplicaCount for a copy made by repair.
   [[nodiscard]] std::uint8_t get_copy_index(DiskId disk) const;
 
@@ -79,6 +80,10 @@ class SegmentIndex {
 /// skips a region that it cannot read, and then calls `on_read_error`. Throws Error for another format version.
 [[nodiscard]] std::optional<SegmentIndex> scan_segment(Disk& disk, const FileInfo& file,
                                                        const std::function<void()>& on_read_error = {});
+
+/// For a file without a batch. Returns the id in its name if the file is empty, or still starts with a batch of the
+/// segment whose file it reuses. Blocks.
+[[nodiscard]] std::optional<SegmentId> find_unwritten_segment(Disk& disk, const FileInfo& file);
 
 /// Reads the batch and checks it with is_batch_intact. Blocks.
 [[nodiscard]] bool verify_batch(Disk& disk, const SegmentIndex& segment, const BatchLocation& batch);

@@ -84,7 +84,7 @@ class StorageCluster::TestNode final : public ControlPlane {
     platform.clock.start_timer({}, [callback, commits] { callback(commits); });
   }
   void propose_commit(Epoch epoch, CommitRecord commit) override {
-    if (epoch != log_.epoch) return;
+    if (epoch != log_.epoch || log_.are_commits_held) return;
     NUDGE_CHECK(commit.previous_step.value == log_.commits.size());
     log_.commits.push_back(commit);
     cluster_.notify_nodes([commit](TestNode& node) { node.storage->on_commit(commit); });

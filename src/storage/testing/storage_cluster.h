@@ -22,6 +22,7 @@ struct SharedLog {
   RunState state = RunState::kRunning;
   std::string failure;
   std::map<std::string, std::string> pause_reasons;  ///< By source.
+  bool are_commits_held = false;                     ///< Proposed commits are then dropped.
   bool are_owners_known = true;                      ///< The owner of an id has the rank `id % member_count`.
 };
 
