@@ -2,16 +2,9 @@
 
 #include <algorithm>
 
-#include "consensus/stored_settings.h"
-#include "storage/join.h"
-
 namespace nudge {
 namespace {
 
-constexpr std::uint64_t kAuditedStepsPerProbe = 16;
-/// After an audit, probes start no other one for this multiple of its duration, so that a slow archive has time for
-/// writes.
-constexpr int kAuditPauseFactor = 3;
 /// Each failure selects another delegate.
 constexpr std::uint32_t kMinFinalAttemptCount = 3;
 constexpr std::size_t kScannedCommitsPerRead = 4096;
@@ -97,35 +90,6 @@ void Archiver::on_view() {
   start_next_job();
 }
 
-void Archiver::revoke_recomputed_releases() {
-  for (Step step = context_.durable_step; (step = state_.kept_steps.find_successor(step)) != Step{};) {
-    if (!context_.retention.get_target_state().is_pruned(step)) progress_.unreleased_steps.insert(step.value);
-  }
-  // The entry precedes the epoch's first checkpoint, after which the nodes would delete such a step.
-  on_retention_change_();
-}
-
-void Archiver::check_unreleased_steps() {
-  for (const std::uint64_t value : progress_.unreleased_steps) {
-    if (state_.kept_steps.contains(Step{value})) progress_.unchecked_steps.insert(Step{value});
-  }
-}
-
-bool Archiver::is_released(Step step) const {
-  return step <= progress_.released_step && !progress_.unreleased_steps.contains(step.value);
-}
-
-void Archiver::amend_retention(RetentionState& state) {
-  if (context_.archive == nullptr) return;
-  // A new consumer may have moved the horizon back. The step is read back again when the horizon passes it.
-  progress_.released_step = std::min(progress_.released_step, state.horizon);
-  state.archived = std::max(state.archived, progress_.released_step);
-  state.unreleased_steps = progress_.unreleased_steps;
-  if (progress_.end_time) state.end_steps.insert(context_.committed_step.value);
-  if (progress_.timed_step != Step{}) state.end_steps.insert(progress_.timed_step.value);
-  state.end_steps.erase(state.end_steps.begin(), state.end_steps.upper_bound(state.archived.value));
-}
-
 bool Archiver::is_settled() const {
   if (!context_.view || context_.archive == nullptr) return true;
   if (context_.committed_step == context_.retention.get_logged_state().origin_step) return true;
@@ -137,21 +101,6 @@ bool Archiver::is_settled() const {
   const Step last_step = context_.committed_step;
   return state.completed_epoch >= first_epoch_ && state.kept_steps.get_last_step() >= last_step &&
          (retention.archived >= last_step || retention.end_steps.contains(last_step.value));
-}
-
-bool Archiver::is_kept(Step step) const {
-  const RetentionState& retention = context_.retention.get_target_state();
-  // A resume from the archive starts with a released step.
-  const bool is_last_step = step == context_.committed_step && (progress_.end_time || step == progress_.released_step);
-  return is_last_step || progress_.unreleased_steps.contains(step.value) ? !retention.is_pruned(step)
-                                                                         : retention.is_kept(step);
-}
-
-Step Archiver::find_newest_released_step() const {
-  Step step = state_.kept_steps.find_floor(progress_.released_step);
-  while (step != Step{} && (context_.retention.get_target_state().is_pruned(step) || !is_released(step)))
-    step = state_.kept_steps.find_floor(step - 1);
-  return step;
 }
 
 void Archiver::start_next_job() {
@@ -186,51 +135,6 @@ void Archiver::start_next_job() {
   progress_.is_busy = false;
 }
 
-Step Archiver::select_released_step() const {
-  const auto is_due = [this](Step step) {
-    // Recovery starts from the durable step, and the next records refer to its chunks.
-    return step <= context_.retention.get_target_state().horizon && step < context_.durable_step &&
-           !progress_.unchecked_steps.contains(step) && !progress_.incomplete_steps.contains(step);
-  };
-  for (const std::uint64_t value : progress_.unreleased_steps) {
-    if (Step{value} <= progress_.released_step && is_due({value})) return {value};
-  }
-  Step step = state_.kept_steps.find_successor(progress_.released_step);
-  // Its records may be lost for good.
-  while (progress_.incomplete_steps.contains(step)) step = state_.kept_steps.find_successor(step);
-  return is_due(step) ? step : Step{};
-}
-
-bool Archiver::has_backlog() const {
-  for (Step step = progress_.scanned_step + 1; step <= context_.committed_step; ++step.value) {
-    if (is_kept(step)) return true;
-  }
-  const auto is_complete = [this](Step step) { return !progress_.incomplete_steps.contains(step); };
-  return std::ranges::any_of(progress_.unchecked_steps, is_complete) || !is_complete(progress_.logged_timed_step) ||
-         select_released_step() != Step{};
-}
-
-bool Archiver::keep_step_by_time() {
-  const RetentionState& retention = context_.retention.get_logged_state();
-  // The holders would refuse to read the step if later commits passed it before that entry.
-  if (progress_.timed_step > retention.archived && !retention.end_steps.contains(progress_.timed_step.value))
-    return true;
-  if (progress_.timed_step != Step{}) progress_.logged_timed_step = std::exchange(progress_.timed_step, {});
-  const double interval_s =
-      parse_archive_interval_s(kSettingVariables[kArchiveIntervalSetting].get_value(context_.control.get_variables()));
-  const TimePoint now = context_.platform.clock.get_time();
-  if (interval_s == 0 || progress_.end_time || context_.is_recomputing()) return false;
-  if (last_keep_time_ && now - *last_keep_time_ < from_seconds(interval_s)) return false;
-  const Step step = context_.committed_step;
-  if (step <= std::max(progress_.scanned_step, retention.archived) || !context_.retention.is_saved(step)) return false;
-  // A slow or failing archive must not make more steps stay on the nodes, whose directories may be in RAM.
-  if (has_backlog()) return false;
-  progress_.timed_step = step;
-  last_keep_time_ = now;
-  on_retention_change_();
-  return true;
-}
-
 std::optional<std::string> Archiver::describe_unarchived_work() const {
   const Step step = context_.archive == nullptr ? Step{} : state_.kept_steps.find_floor(state_.stored_step);
   if (step >= context_.committed_step) return std::nullopt;
@@ -240,13 +144,6 @@ std::optional<std::string> Archiver::describe_unarchived_work() const {
   }
   return fmt::format("the {} steps after step {}, the newest in the archive",
                      context_.committed_step.value - step.value, step);
-}
-
-bool Archiver::has_final_audit_timed_out() const {
-  return progress_.final_audit_start_time && progress_.audit_step_count > 0 && progress_.unchecked_steps.empty() &&
-         progress_.incomplete_steps.empty() &&
-         context_.platform.clock.get_time() >=
-             std::max(time_limit_, *progress_.final_audit_start_time + timeouts_.min_final_audit);
 }
 
 bool Archiver::has_overdue_step() const {
@@ -339,110 +236,6 @@ void Archiver::store_step(Step step) {
   const InspectionDepth depth =
       is_last_check || step == progress_.damaged_step ? InspectionDepth::kContents : InspectionDepth::kSizes;
   writer_.store_step(step, state_.kept_steps, depth, on_stored);
-}
-
-void Archiver::release_step(Step step) {
-  inspect_step(step, InspectionDepth::kContents, [=, this](const std::string& defect) {
-    validate_directory([=, this] {
-      if (!defect.empty() && is_kept(step)) {
-        context_.log(LogLevel::kWarning, "writing step {} to the archive again: {}", step, defect);
-        progress_.unchecked_steps.insert(step);
-        progress_.damaged_step = step;
-        progress_.is_release_suspended = true;
-      } else if (!validator_.is_unconfirmed()) {
-        // The incomplete steps that this one has passed stay on the nodes.
-        for (const auto& [incomplete_step, error] : progress_.incomplete_steps) {
-          if (incomplete_step > progress_.released_step && incomplete_step < step)
-            progress_.unreleased_steps.insert(incomplete_step.value);
-        }
-        progress_.unreleased_steps.erase(step.value);
-        progress_.released_step = std::max(progress_.released_step, step);
-        on_retention_change_();
-      }
-      finish_job();
-    });
-  });
-}
-
-void Archiver::audit_steps() {
-  const TimePoint start_time = context_.platform.clock.get_time();
-  const auto is_present_by_step = std::make_shared<std::map<Step, bool>>();
-  const std::uint64_t step_count = std::min(progress_.audit_step_count, kAuditedStepsPerProbe);
-  Step cursor = progress_.audited_step;
-  for (std::uint64_t index = 0; index < step_count && !state_.kept_steps.is_empty(); ++index) {
-    if (cursor != Step{}) cursor = state_.kept_steps.find_floor(cursor - 1);
-    if (cursor == Step{}) cursor = state_.kept_steps.get_last_step();
-    if (!progress_.unchecked_steps.contains(cursor) && !progress_.incomplete_steps.contains(cursor)) {
-      is_present_by_step->emplace(cursor, false);
-    }
-  }
-  // A restored backup lacks the newest steps.
-  if (const Step step = find_newest_released_step(); step != Step{}) {
-    is_present_by_step->emplace(step, false);
-  }
-  const auto join = create_join(is_present_by_step->size(), [=, this] {
-    // During an outage every step seems absent.
-    validate_directory([=, this] {
-      const TimePoint now = context_.platform.clock.get_time();
-      progress_.next_audit_time = now + kAuditPauseFactor * (now - start_time);
-      progress_.audited_step = cursor;
-      progress_.audit_step_count -= step_count;
-      apply_audit(*is_present_by_step);
-      finish_job();
-    });
-  });
-  for (auto& [step, is_present] : *is_present_by_step) {
-    audit_step(step, [result = &is_present, join](bool value) {
-      *result = value;
-      join();
-    });
-  }
-}
-
-void Archiver::audit_step(Step step, const std::function<void(bool)>& callback) {
-  const InspectionDepth depth = progress_.is_final_audit ? InspectionDepth::kMetadata : InspectionDepth::kSample;
-  writer_.inspect_step(step, depth, [=, this](const std::string& defect) {
-    if (!defect.empty() || !progress_.lost_steps.contains(step)) return callback(defect.empty());
-    // The sample may have skipped the missing part.
-    writer_.inspect_step(step, InspectionDepth::kSizes,
-                         [callback](const std::string& size_defect) { callback(size_defect.empty()); });
-  });
-}
-
-void Archiver::apply_audit(const std::map<Step, bool>& is_present_by_step) {
-  bool has_changed = false;
-  for (const auto& [step, is_present] : is_present_by_step) {
-    // A former --keep-last may hold a step beyond its release.
-    const RetentionState& retention = context_.retention.get_target_state();
-    const bool is_on_nodes = !is_released(step) || (step <= retention.archived && !retention.is_dropped(step) &&
-                                                    !retention.unreleased_steps.contains(step.value));
-    if (is_present || retention.is_pruned(step)) {
-      has_changed |= progress_.lost_steps.erase(step) > 0;
-    } else {
-      has_changed |= (is_on_nodes ? progress_.unchecked_steps : progress_.lost_steps).insert(step).second;
-    }
-  }
-  if (!has_changed) return;
-  state_.lost_steps = StepSet(progress_.lost_steps);
-  // Whatever has changed these steps has probably changed others.
-  progress_.audit_step_count = state_.kept_steps.count_steps();
-}
-
-void Archiver::start_final_audit() {
-  progress_.is_final_audit = true;
-  if (!progress_.final_audit_start_time) progress_.final_audit_start_time = context_.platform.clock.get_time();
-  progress_.audit_step_count = state_.kept_steps.count_steps();
-  audit_steps();
-}
-
-void Archiver::verify_final_step(const std::function<void()>& callback) {
-  const Step step = context_.committed_step;
-  if (!is_released(step) || !is_kept(step)) return callback();
-  inspect_step(step, InspectionDepth::kContents, [=, this](const std::string& defect) {
-    defect.empty() ? void(progress_.lost_steps.erase(step)) : void(progress_.lost_steps.insert(step));
-    state_.lost_steps = StepSet(progress_.lost_steps);
-    callback();
-  });
 }
 
 void Archiver::finish_final_audit() {

@@ -41,6 +41,8 @@ class Archiver {
   [[nodiscard]] std::optional<std::string> describe_unarchived_work() const;
 
  private:
+  static constexpr std::uint64_t kAuditedStepsPerProbe = 16;
+
   /// What the root knows within one epoch.
   struct Progress {
     bool is_busy = false;
