@@ -25,18 +25,37 @@ double compute_share_correction(const double* weights, std::ptrdiff_t stride, in
 
 }  // namespace
 
+detail::PointGrid create_point_grid(const FieldSpec& field, const PatchGeometry& geometry, int ghost_width) {
+  const Box box = field.grow_box(field.owned_box, ghost_width);
+  detail::PointGrid grid{.first_point = get_coordinates(field, geometry, box.lower),
+                         .row_stride = box.get_extent(0),
+                         .plane_stride = std::ptrdiff_t{box.get_extent(0)} * box.get_extent(1),
+                         .component_stride = static_cast<std::ptrdiff_t>(box.count_indices()),
+                         .component_count = field.component_count,
+                         .ghost_width = ghost_width,
+                         .is_3d = field.dimension_count == 3,
+                         .field = &field};
+  for (int axis = 0; axis < 3; ++axis) {
+    grid.inverse_spacing[axis] = 1 / geometry.cell_size[axis];
+    grid.last_index[axis] = box.get_extent(axis) - 1;
+  }
+  return grid;
+}
+
 void DepositView::share_between_levels(CloudDeposits& clouds, double x, double y, double z, double amount,
                                        int component) {
   clouds.share_between_levels({x, y, z}, amount, component);
 }
 
-CloudDeposits::CloudDeposits(const PatchStage& stage, Field field, const detail::PointGrid& grid, double* amounts)
+CloudDeposits::CloudDeposits(const PatchStage& stage, Field field, int ghost_width, double* amounts,
+                             bool forwards_positions)
     : field_(field),
       spec_(stage.program.fields[field.index]),
       geometry_(stage.get_geometry()),
-      grid_(grid),
-      rules_{.lower_face_index = grid.ghost_width - 1},
-      amounts_(amounts) {
+      grid_(create_point_grid(spec_, geometry_, ghost_width)),
+      rules_{.lower_face_index = ghost_width - 1},
+      amounts_(amounts),
+      forwards_positions_(forwards_positions) {
   grid_.is_deposit = true;
   for (int axis = 0; axis < 3; ++axis)
     rules_.upper_face_indices[axis] = rules_.lower_face_index + geometry_.patch_shape[axis];
@@ -103,17 +122,21 @@ CloudDeposits::Cloud CloudDeposits::create_cloud(const Point& position, int comp
   Cloud cloud{.level = geometry_.level};
   Point coordinates{};  // In cells from the patch's lower corner.
   std::array<bool, 3> is_clamped{};
+  int near_face_count = 0;
   for (int axis = 0; axis < spec_.dimension_count; ++axis) {
     const double coordinate =
         static_cast<double>(stencil.index[axis] - grid_.ghost_width) + 0.5 + stencil.fraction[axis];
     const bool is_outside = coordinate < 0 || coordinate >= geometry_.patch_shape[axis];
     const int face_level = face_levels_[axis][int{2 * coordinate >= geometry_.patch_shape[axis]}];
     coordinates[axis] = coordinate;
+    cloud.has_unknown_level |= is_outside;
+    near_face_count += int{coordinate < 1 || coordinate > geometry_.patch_shape[axis] - 1};
     // The position's own patch would use its own cells.
     if (is_outside && cloud.level == geometry_.level) cloud.level = face_level;
     if (!is_outside && separates_levels_[axis]) cloud.mirrored_axes |= 1U << axis;
     is_clamped[axis] = face_level != geometry_.level && (is_outside || std::popcount(faces) == 1);
   }
+  cloud.has_unknown_level &= near_face_count > 1;
   for (int axis = 0; axis < spec_.dimension_count; ++axis) {
     const double ratio = get_refinement_ratio(cloud.level, axis);
     double coordinate = coordinates[axis] * ratio;
@@ -130,7 +153,15 @@ CloudDeposits::Cloud CloudDeposits::create_cloud(const Point& position, int comp
 
 void CloudDeposits::share_between_levels(const Point& position, double amount, int component) {
   const Cloud cloud = create_cloud(position, component);
-  const OutputView dense_amounts = make_view(amounts_, spec_.grow_box(spec_.owned_box, grid_.ghost_width));
+  if (cloud.has_unknown_level && forwards_positions_) {
+    point_deposits_.push_back({{position[0], position[1], grid_.is_3d ? position[2] : 0},
+                               amount,
+                               static_cast<std::uint32_t>(component),
+                               static_cast<std::uint8_t>(field_.index),
+                               CellDeposit::kPointLevel});
+    return;
+  }
+  const Box dense_box = spec_.grow_box(spec_.owned_box, grid_.ghost_width);
   Box{{}, {2, 2, spec_.dimension_count - 1}}.for_each_index([&](const Index& corner) {
     Index cell{};
     double part = amount;
@@ -139,8 +170,8 @@ void CloudDeposits::share_between_levels(const Point& position, double amount, i
       part *= corner[axis] == 0 ? 1 - cloud.fractions[axis] : cloud.fractions[axis];
     }
     if (part == 0) return;
-    if (cloud.level == geometry_.level && spec_.owned_box.contains_index(cell)) {
-      *dense_amounts.get_address(cell, component) += part;
+    if (amounts_ != nullptr && cloud.level == geometry_.level && spec_.owned_box.contains_index(cell)) {
+      *make_view(amounts_, dense_box).get_address(cell, component) += part;
     } else {
       sparse_amounts_[{component, cloud.level, cloud.mirrored_axes, cell}] += part;
     }
@@ -148,6 +179,7 @@ void CloudDeposits::share_between_levels(const Point& position, double amount, i
 }
 
 void CloudDeposits::add_sparse_amounts(Parcel& parcel) const {
+  for (const CellDeposit& deposit : point_deposits_) parcel.add_deposit(deposit, Delivery::kInTransit);
   std::vector<std::pair<SparseCell, double>> entries(sparse_amounts_.begin(), sparse_amounts_.end());
   std::ranges::sort(entries, {}, &std::pair<SparseCell, double>::first);
   for (const auto& [key, amount] : entries) {

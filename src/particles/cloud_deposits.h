@@ -9,11 +9,15 @@
 
 namespace nudge::mesh {
 
+[[nodiscard]] detail::PointGrid create_point_grid(const FieldSpec& field, const PatchGeometry& geometry,
+                                                  int ghost_width);
+
 /// The deposits of one task into one field.
 class CloudDeposits {
  public:
-  /// `amounts` is the dense array of `grid`.
-  CloudDeposits(const PatchStage& stage, Field field, const detail::PointGrid& grid, double* amounts);
+  /// `amounts` is the dense array with `ghost_width`, or null if all amounts are sparse. If `forwards_positions`, an
+  /// amount whose position is outside the patch and near a corner is passed on with kPointLevel.
+  CloudDeposits(const PatchStage& stage, Field field, int ghost_width, double* amounts, bool forwards_positions);
 
   [[nodiscard]] Field get_field() const { return field_; }
   [[nodiscard]] DepositView get_view() { return {grid_, rules_, amounts_, *this}; }
@@ -29,6 +33,7 @@ class CloudDeposits {
     Index first_cell{};
     Point fractions{};
     std::uint8_t mirrored_axes = 0;  ///< As in CellDeposit.
+    bool has_unknown_level = false;  ///< It lies outside the patch, and may reach a diagonal neighbor.
   };
   /// The component, the level, the mirrored_axes and the cell.
   using SparseCell = std::tuple<int, int, std::uint8_t, Index>;
@@ -45,6 +50,8 @@ class CloudDeposits {
   detail::PointGrid grid_;
   detail::CloudRules rules_;
   double* amounts_;
+  bool forwards_positions_;
+  std::vector<CellDeposit> point_deposits_;
   std::array<bool, 3> separates_levels_{};  ///< By axis: no cloud crosses a face to another level.
   /// By axis and side: the neighbor's level if separates_levels_, and otherwise the patch's.
   std::array<std::array<int, 2>, 3> face_levels_{};

@@ -157,6 +157,60 @@ TEST(Deposits, OfABeamAreEvenAtAnyPointOfTheMove) {
   for (const double fraction : {0.0, 0.5, 1.0}) EXPECT_THAT(deposit_beam(false, fraction), Each(DoubleNear(1, 1e-12)));
 }
 
+TEST(Deposits, AfterAMoveAreEvenAtTheCornersOfLevels) {
+  struct Marker {
+    Point position;
+    ParticleId id;
+  };
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    const int dimension_count = seed < 6 ? 2 : 3;
+    SimulationBase simulation(dimension_count,
+                              {.root_patches = {2, 2, 2}, .patch_cells = 4, .max_level = 4 - dimension_count});
+    simulation.add_field("density");
+    const auto markers = simulation.add_particles<Marker>("markers");
+    simulation.set_initializer([](Region&) {});
+    simulation.set_refinement_criterion(create_random_criterion(seed));
+    // The lattice has two points per cell of the finest level.
+    const double spacing = dimension_count == 2 ? 1.0 / 64 : 1.0 / 32;
+    const auto deposit = [=](ParticleRegion& region) {
+      const PatchGeometry& patch = region.get_geometry();
+      const auto count = static_cast<int>(4 * patch.cell_size[0] / spacing);
+      Box{{}, {count, count, dimension_count == 3 ? count : 1}}.for_each_index([&](const Index& index) {
+        Point position = patch.lower;
+        for (int axis = 0; axis < dimension_count; ++axis)
+          position[axis] += (index[axis] + 0.5 + ((seed + axis) % 3 == 0 ? -1 : 2)) * spacing;
+        region.deposit(kDepositField).add(position, std::pow(spacing, dimension_count));
+      });
+    };
+    auto kernel = simulation.add_particle_kernel("deposit", deposit).writes(kDepositField, 2);
+    if (seed % 2 == 0) kernel.moves(markers);
+    for (const StepSnapshot& step : run_simulation(simulation, 5))
+      ASSERT_THAT(list_field_values(step, kDepositField), Each(DoubleNear(1, 1e-12)));
+  }
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST(Deposits, BeyondThePatchAreEvenAtACornerWithOneGhostLayer) {
+  Simulation<2> simulation({.root_patches = {2, 2}, .patch_cells = 4, .max_level = 1, .refine_initial_state = true});
+  simulation.add_field("density");
+  simulation.set_initializer([](Region&) {});
+  simulation.set_refinement_criterion([](const Region& region) {
+    return region.get_geometry().position == Index{} ? Refinement::kRefine : Refinement::kKeep;
+  });
+  const auto deposit = [](ParticleRegion& region) {
+    Box{{}, {64, 64, 1}}.for_each_index([&](const Index& index) {
+      const auto get_position = [&](double shift) {
+        return std::array{(index[0] + shift) / 64, (index[1] + shift) / 64};
+      };
+      if (region.contains_position(get_position(0.5))) region.deposit(kDepositField).add(get_position(1.5), 1.0 / 4096);
+    });
+  };
+  simulation.add_particle_kernel("deposit", deposit).writes(kDepositField);
+  const std::vector<double> density = list_field_values(run_simulation(simulation, 2).back(), kDepositField);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(density, Each(DoubleNear(1, 1e-12))), "density");
+}
+
 // Expected to fail: see docs/known-issues.md.
 TEST(Deposits, OfABeamAreEvenInASubcycle) {
   const std::vector<double> source = deposit_beam(true, 0);

@@ -128,6 +128,8 @@ void ExchangeOperation::compile(Program& program) {
 }
 
 int ExchangeOperation::count_usual_rounds(const Program& program) const {
+  if (get_outputs().forwards_positions && !get_outputs().has_wide_deposits)
+    return std::max(get_outputs().max_crossing_count.value_or(0), 2 * program.topology.get_dimension_count());
   if (const std::optional<int> count = get_outputs().max_crossing_count)
     return std::max(*count, program.topology.get_dimension_count());
   // A path along a face between levels can pass through one more patch.
@@ -221,6 +223,7 @@ void ExchangeOperation::run_round(const PatchStage& stage, TaskContext& task) co
     arrivals.send_to(task, stage.id, get_arrival_tag(stage, plan, round - 1));
   }
   if (outputs.species.empty() && outputs.deposits.empty()) return;
+  router.route_clouds();
   for_each_parcel(stage, plan, round, false, [&](PatchId peer, MessageTag tag, std::optional<std::size_t> link_index) {
     (link_index ? router.get_link_parcel(*link_index) : router.get_own_parcel()).send_to(task, peer, tag);
   });

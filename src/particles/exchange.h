@@ -16,7 +16,8 @@ struct ParticleOutputs {
   std::vector<const SpeciesData*> species;
   std::vector<DepositTarget> deposits;
   bool moves_particles = false;
-  bool has_wide_deposits = false;  ///< A deposit can need more than one round per axis.
+  bool has_wide_deposits = false;   ///< A deposit can need more than one round per axis.
+  bool forwards_positions = false;  ///< See CloudDeposits.
   std::optional<int> max_crossing_count;
   BlockId transit_block = 0;         ///< A parcel of what is still in transit between two stages.
   std::vector<BlockId> path_blocks;  ///< In a subcycle, for each of `species`. See waiting_paths.h.

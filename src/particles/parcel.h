@@ -38,6 +38,9 @@ void for_each_record(const SpeciesData& species, ConstBytes section, const Funct
 
 /// The amount in one cell of `level`.
 struct CellDeposit {
+  /// The level of an amount at the position `center`, which the patch that holds it will share among cells.
+  static constexpr std::int8_t kPointLevel = -1;
+
   Point center{};
   double amount = 0;
   std::uint32_t component = 0;

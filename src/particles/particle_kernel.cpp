@@ -107,6 +107,12 @@ void ParticleKernel::add_deposit(const DepositTarget& target) {
 
 void ParticleKernel::compile(Program& program) {
   ExchangeOperation::compile(program);
+  // That can take twice the usual rounds. A kernel pays for them only if it declares positions far outside the patch.
+  const bool has_reduction = outputs_.moves_particles && !outputs_.max_crossing_count;
+  const auto needs_positions = [&](const DepositTarget& target) { return has_reduction || target.ghost_width > 1; };
+  outputs_.forwards_positions = std::ranges::any_of(outputs_.deposits, needs_positions) && !scope.is_in_subcycle &&
+                                program.topology.get_options().max_level > 0 && !program.topology.has_transforms();
+  outputs_.has_wide_deposits |= outputs_.forwards_positions && has_reduction;
   outputs_.transit_block =
       program.reserve_block(fmt::format("particles in transit {}", scope.is_in_subcycle ? index : 0));
   for (DeclaredSpecies& declared : declared_species_) {
@@ -210,7 +216,8 @@ void ParticleKernel::declare_tasks(const PatchStage& stage, StageBuilder& builde
   declare_contributions(stage, builder);
   if (scope.is_in_subcycle) {
     builder.reads(outputs_.transit_block);
-    for (const BlockId block : outputs_.path_blocks) builder.writes(block);
+    for (std::size_t slot = 0; slot < outputs_.species.size(); ++slot)
+      builder.reads(outputs_.species[slot]->block).writes(outputs_.path_blocks[slot]);
     for (const DepositTarget& target : outputs_.deposits) {
       if (estimates_deposits(stage, target)) builder.writes(target.estimate_block.value());
     }
@@ -271,7 +278,7 @@ void ParticleKernel::run_kernel(const PatchStage& stage, TaskContext& task) cons
   std::ranges::copy(identities, values.begin());
   region.set_contributions(take_prefix(values, identities.size()));
   for (const DepositTarget& target : outputs_.deposits)
-    region.add_deposit(target, take_prefix(values, target.count_values(program_)).data());
+    region.add_deposit(target, take_prefix(values, target.count_values(program_)).data(), outputs_.forwards_positions);
 
   function_(region);
 
@@ -358,7 +365,11 @@ void ParticleKernel::route_inputs(const PatchStage& stage, TaskContext& task, Pa
 void ParticleKernel::route_emigrants(const PatchStage& stage, TaskContext& task, std::size_t slot,
                                      ParticleRouter& router) const {
   const SpeciesData& species = *outputs_.species[slot];
-  WaitingPaths paths(species, task.read_block(outputs_.path_blocks[slot]));
+  // An earlier kernel may have moved a particle back into the patch, which reports no emigrant.
+  const std::vector<std::byte> former_records =
+      WaitingPaths(species, task.read_block(outputs_.path_blocks[slot]))
+          .extend_records(get_stored_particles(task.read_block(species.block)), router.get_faces().get_bounds());
+  WaitingPaths paths(species, former_records);
   const auto route_record = [&](const TransitRecord& record) {
     paths.route_particle(router, record.path.origin, record.particle);
     paths.remove_path(record.particle);

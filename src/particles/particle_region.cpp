@@ -93,23 +93,6 @@ InputView TaskParticles::read(Field field) const {
   return view;
 }
 
-detail::PointGrid TaskParticles::create_grid(const FieldSpec& field, int ghost_width) const {
-  const Box box = field.grow_box(field.owned_box, ghost_width);
-  detail::PointGrid grid{.first_point = get_coordinates(field, geometry_, box.lower),
-                         .row_stride = box.get_extent(0),
-                         .plane_stride = std::ptrdiff_t{box.get_extent(0)} * box.get_extent(1),
-                         .component_stride = static_cast<std::ptrdiff_t>(box.count_indices()),
-                         .component_count = field.component_count,
-                         .ghost_width = ghost_width,
-                         .is_3d = field.dimension_count == 3,
-                         .field = &field};
-  for (int axis = 0; axis < 3; ++axis) {
-    grid.inverse_spacing[axis] = 1 / geometry_.cell_size[axis];
-    grid.last_index[axis] = box.get_extent(axis) - 1;
-  }
-  return grid;
-}
-
 FieldInterpolator TaskParticles::interpolate(Field field) const {
   const auto& [_, values, rule] = find_input(field);
   if (!rule.has_ghosts) {
@@ -118,12 +101,12 @@ FieldInterpolator TaskParticles::interpolate(Field field) const {
         "declare it with reads; or use read and find_cell",
         rule.field->name));
   }
-  return {create_grid(*rule.field, rule.field->halo_width), values};
+  return {create_point_grid(*rule.field, geometry_, rule.field->halo_width), values};
 }
 
-void TaskParticles::add_deposit(const DepositTarget& target, double* amounts) {
-  const detail::PointGrid grid = create_grid(get_stage().program.fields[target.field.index], target.ghost_width);
-  deposits_.push_back(std::make_unique<CloudDeposits>(get_stage(), target.field, grid, amounts));
+void TaskParticles::add_deposit(const DepositTarget& target, double* amounts, bool forwards_positions) {
+  deposits_.push_back(
+      std::make_unique<CloudDeposits>(get_stage(), target.field, target.ghost_width, amounts, forwards_positions));
 }
 
 DepositView TaskParticles::deposit(Field field) {

@@ -32,7 +32,7 @@ class TaskParticles final : public StageGlobals<ParticleRegion, TaskContext> {
   SpeciesShare& add_species(SpeciesShare share) { return shares_.emplace_back(std::move(share)); }
   /// `values` is dense, and includes all ghost cells if `has_ghosts`.
   void add_input(Field field, const double* values, bool has_ghosts);
-  void add_deposit(const DepositTarget& target, double* amounts);
+  void add_deposit(const DepositTarget& target, double* amounts, bool forwards_positions);
   /// After the kernel. Adds the deposits that are not in `amounts` to the parcel.
   void finish_deposits();
   void set_contributions(std::span<double> contributions) { contributions_ = contributions; }
@@ -64,7 +64,6 @@ class TaskParticles final : public StageGlobals<ParticleRegion, TaskContext> {
 
   [[nodiscard]] SpeciesShare& find_share(std::uint32_t species, bool is_written) const;
   [[nodiscard]] const FieldInput& find_input(Field field) const;
-  [[nodiscard]] detail::PointGrid create_grid(const FieldSpec& field, int ghost_width) const;
   /// Copies `particle` to particle_, with zeros as padding.
   std::byte* copy_particle(const SpeciesData& species, const void* particle);
   void pass_on_particle(const SpeciesShare& share, const std::byte* particle, const Point& origin);

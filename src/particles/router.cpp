@@ -221,7 +221,7 @@ std::array<int, 3> ParticleRouter::order_axes(const CellDeposit& deposit) const 
 }
 
 bool ParticleRouter::split_deposit(const CellDeposit& deposit, int level) {
-  if (level <= deposit.level) return false;
+  if (level <= deposit.level || deposit.level == CellDeposit::kPointLevel) return false;
   const Topology& topology = stage_.program.topology;
   const Index& level_shifts = topology.get_level_shifts();
   const auto is_aligned = [&](int axis) {
@@ -269,13 +269,25 @@ void ParticleRouter::route_deposit(CellDeposit deposit) {
       if (split_deposit(deposit, level)) return;
       cross_face(*neighbor, deposit);
       if (is_own_image(*neighbor)) continue;
-      const bool has_arrived = neighbor->bounds.contains_position(deposit.center);
+      const bool has_arrived =
+          deposit.level != CellDeposit::kPointLevel && neighbor->bounds.contains_position(deposit.center);
       if (!has_arrived) remaining_round_count_ = std::max(remaining_round_count_, 1.0);
       return parcels_[1 + neighbor->link_index].add_deposit(deposit,
                                                             has_arrived ? Delivery::kArrived : Delivery::kInTransit);
     }
   }
-  get_own_parcel().add_deposit(deposit, Delivery::kArrived);
+  if (deposit.level != CellDeposit::kPointLevel) return get_own_parcel().add_deposit(deposit, Delivery::kArrived);
+  CloudDeposits& clouds =
+      clouds_.try_emplace(deposit.field_index, stage_, Field{deposit.field_index}, 1, nullptr, false).first->second;
+  clouds.share_between_levels(deposit.center, deposit.amount, static_cast<int>(deposit.component));
+}
+
+void ParticleRouter::route_clouds() {
+  if (clouds_.empty()) return;
+  Parcel parcel;
+  for (const auto& [field_index, clouds] : clouds_) clouds.add_sparse_amounts(parcel);
+  for (const CellDeposit& deposit : view_as<CellDeposit>(parcel.get_section(get_deposit_section(Delivery::kInTransit))))
+    route_deposit(deposit);
 }
 
 }  // namespace nudge::mesh

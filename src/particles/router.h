@@ -1,8 +1,10 @@
 // One round of an exchange: passes each particle and deposit that lies outside a patch through one of its faces.
 #pragma once
 
+#include <map>
+
 #include "mesh/halo.h"
-#include "particles/parcel.h"
+#include "particles/cloud_deposits.h"
 #include "particles/patch_faces.h"
 
 namespace nudge::mesh {
@@ -23,6 +25,8 @@ class ParticleRouter {
   void route_parcel(ConstBytes parcel, std::span<const SpeciesData* const> all_species);
   /// Follows the particle's path, and applies the rules of its species.
   void route_particle(const SpeciesData& species, const TransitRecord& record);
+  /// Shares the amounts with kPointLevel that have arrived among cells, and routes those. Call it last.
+  void route_clouds();
   /// Goes along one axis after the other. A wall mirrors the deposit.
   void route_deposit(CellDeposit deposit);
 
@@ -56,7 +60,8 @@ class ParticleRouter {
   int stream_operation_;
   std::span<Parcel> parcels_;
   std::vector<std::byte> particle_;
-  std::vector<Point> waypoints_;  ///< Of particle_.
+  std::vector<Point> waypoints_;                   ///< Of particle_.
+  std::map<std::uint32_t, CloudDeposits> clouds_;  ///< By field index.
   double remaining_round_count_ = 0;
 };
 

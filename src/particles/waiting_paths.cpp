@@ -10,11 +10,29 @@ WaitingPaths::WaitingPaths(const SpeciesData& species, ConstBytes records) : spe
 void WaitingPaths::route_particle(ParticleRouter& router, const Point& origin, const std::byte* particle) const {
   const auto entry = paths_.find(species_.get_id(particle));
   if (entry == paths_.end()) return router.route_particle(species_, {{origin}, particle});
-  const TransitRecord& stored = entry->second;
+  router.route_particle(species_, {entry->second.path, particle, list_waypoints(entry->second, origin, particle)});
+}
+
+std::vector<Point> WaitingPaths::list_waypoints(const TransitRecord& stored, const Point& origin,
+                                                const std::byte* particle) const {
   std::vector<Point> waypoints(stored.waypoints.begin(), stored.waypoints.end());
   waypoints.insert(waypoints.end(), {species_.get_position(stored.particle), origin, species_.get_position(particle)});
-  const auto waypoint_count = std::unique(waypoints.begin(), waypoints.end()) - waypoints.begin() - 1;
-  router.route_particle(species_, {stored.path, particle, std::span(waypoints).first(waypoint_count)});
+  waypoints.erase(std::unique(waypoints.begin(), waypoints.end()) - 1, waypoints.end());
+  return waypoints;
+}
+
+std::vector<std::byte> WaitingPaths::extend_records(ConstBytes particles, const detail::PositionBox& bounds) const {
+  if (paths_.empty()) return {};
+  Parcel parcel;
+  for (const std::size_t offset : find_travelers(particles, bounds)) {
+    const std::byte* particle = &particles[offset];
+    const auto entry = paths_.find(species_.get_id(particle));
+    if (entry == paths_.end()) continue;
+    parcel.add_particle_in_transit(
+        species_,
+        {entry->second.path, particle, list_waypoints(entry->second, species_.get_position(particle), particle)});
+  }
+  return copy_section(parcel);
 }
 
 std::vector<std::size_t> WaitingPaths::find_travelers(ConstBytes particles, const detail::PositionBox& bounds) const {
@@ -42,6 +60,10 @@ std::vector<std::byte> WaitingPaths::copy_records() const {
   for_each_record(species_, records_, [&](const TransitRecord& record) {
     if (paths_.contains(species_.get_id(record.particle))) parcel.add_particle_in_transit(species_, record);
   });
+  return copy_section(parcel);
+}
+
+std::vector<std::byte> WaitingPaths::copy_section(const Parcel& parcel) const {
   const ConstBytes bytes = parcel.get_section(get_particle_section(species_, Delivery::kInTransit));
   return {bytes.begin(), bytes.end()};
 }

@@ -7,6 +7,7 @@ twist-shift that was the same everywhere, so any path gave the right end.
 
 **Fix.** Its path is kept in a block beside the species, by id. Keeping only the exit point is right for one move, but a second kernel or
 a second fine substep can bend the path, and can even bring the particle back around the X-point. So the record has waypoints.
+A first version missed a particle that returned and then moved within its patch, which 600 seeds of the test found at seed 73. Each kernel now extends the records first.
 
 A wall of another patch acts only when the particle is passed on. That is exact for a straight flight and a reflection. If a later move has
 already brought the particle back, the rule gets the waypoint beyond the wall, and the later moves are added unchanged.

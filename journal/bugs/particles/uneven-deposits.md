@@ -12,7 +12,10 @@ Each axis then either swaps the cells around the corner or leaves them, so the w
 any arrangement of levels. That needs the unrefined axes last: across those, a cloud may enter another level, where the mirrors differ.
 
 A position beyond the patch, as after a move, had the cloud of the wrong level, which gave 0.75 and 1.25 by a calculation. It now gets the cells of the neighbor.
-Within half a cell of a corner, such a position can still be uneven, because the diagonal level is unknown.
+That still left 0.375 to 1.125 at a corner for a diagonal shift of one fine cell, because the diagonal level is unknown. So near a corner the position itself travels, and
+its patch forms the cloud. That takes up to two rounds per axis. A kernel with the reduction of `moves` gets a further stage when it needs one, and a kernel with a
+`ghost_width` above 1 always runs those rounds. **Open:** other kernels would pay although they rarely deposit outside the patch. In a subcycle the
+positions would wait for other levels, and a cloud that returns through a transform would need its inverse. Those cases keep the approximation.
 
 ## The axis of a cylinder: 13/12
 
