@@ -16,11 +16,12 @@ A limit remains: a patch of the finest level has one slot, and each kernel that 
 ## Long flights
 
 20 MiB of particles that crossed 24 patches took 980 MiB, because the last task received the parcels of all rounds. Each round now forwards what has arrived, so its parcels can be released.
-That costs one more copy of each arrival, and changes no result.
+That gave 235 MiB. Releasing the parcels of the kernel's tasks and the block between two stages early gave 180, against 141 for short flights. It costs one more copy of each
+arrival and each new particle, and changes no result.
 
 ## Split deposits
 
 53 tasks each held a dense copy of the deposited fields, 1,340 MiB in all. Sparse messages would not help, since unsorted particles touch most cells. Fewer tasks would change the ids and the rounding. Now the tasks
-run in batches, and a task between two batches adds their values in the former order, so no result changes. A patch with few particles per cell and many components uses fewer workers at once.
+run in batches, and a task between two batches adds their values in the former order, so no result changes, and the node takes 303 MiB. A patch with few particles per cell and many components uses fewer workers at once.
 
 **Test.** `test_particle_memory.py`.

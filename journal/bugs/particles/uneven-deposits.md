@@ -40,5 +40,7 @@ Amounts ignored a connection's `transform`. The receiver now passes them to it a
 and subtracts the result for zeros, since a program without flux corrections has had no reason to test `is_flux`.
 
 **Cost.** On a mesh with levels, a few instructions per `add`, and a call for a cloud at a corner or at a face between levels. With a weight, each task tabulates c.
+With all fixes of this directory, 12 steps of `neutrals reference` with 16 particles per cell take 497.9 million instructions against 495.5 on one level, with equal digests,
+and 506.8 against 503.9 with `max_level = 2`.
 
 **Tests.** `deposits_test.cpp`.
