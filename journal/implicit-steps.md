@@ -45,7 +45,8 @@ stage times and ends with its weights, (1 - 1/(4 g), 1/(4 g), 0) for g = 1 - 1/s
 
 - The error estimate is the difference to TR-BDF2's third-order weights. In a stiff component it grows with the
   stiffness, for example after a regrid has disturbed the state. Above 0.1 it is therefore multiplied by the inverse of
-  the stage's matrix, as Hosea and Shampine propose. That is one more cycle of GMRES.
+  the stage's matrix, as Hosea and Shampine propose. That is one more cycle of GMRES. With an explicit rate, an
+  [embedded stage](bugs/solvers/implicit-error-estimate.md) completes the estimate.
 - A stage's rate is recovered from its equation, because evaluating it would multiply the Newton error by the stiffness.
 - Newton's method tests the residual, which bounds the error of a dissipative problem. Once rounding stalls the
   residual, it tests the update. It always iterates once, or a slow solution would never change.

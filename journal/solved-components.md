@@ -70,7 +70,24 @@ fraction is negative, the sum is within 4e-11 and each integral within 6e-12. Of
 A program with three steep fractions in line solves takes 517 million instructions with a batch, 501 with separate limiters and 496
 without slopes. The batch makes one round trip instead of three.
 
+## The data decides
+
+The table above took the safe choice for every program that could have a relation, and most have none. So `ComponentSurvey` now sums the inner
+products of the components, once per step before the first such operation. Without a relation, each operation has its own limiter.
+
+- A constant component, or a multiple of another, is no relation, because any limiter keeps it. In line solves that also holds for u and 1 - u, so
+  two components need no survey there. The limiter of a sum depends on the sign, so it does not.
+- The products resolve 1e-7 of a component. A trace below that could hide in such a pair, so a pair beside a much smaller component counts as related.
+- With `is_admissible`, ranges suffice if it accepts all corners of their box. A second reduction gives the ranges.
+- The survey must precede the operations along all axes. After one component alone has been solved along x, the sum no longer holds.
+- Solves on a field of one component count as related if kernels copy it from and to one field of 3 or more components, at least 3 times.
+
+Reordering the solves into batches was rejected on paper: it fails for any kernel between them. The cost is one global reduction per step and n^2 / 2
+products per cell, only in refined programs with such operations. Not timed. The tests are in `component_survey_test.cpp`.
+
 ## Limits
+
+The first three apply only to components with a relation.
 
 - A shared factor flattens all components where one has a smooth extremum that is constant along the lines. There the error is of first
   order (4.7e-3, 2.3e-3), in the mean still of second (8.5e-5, 2.1e-5).
@@ -81,6 +98,6 @@ without slopes. The batch makes one round trip instead of three.
   own limiters. Numbers as coefficients are functions of the global state, so they cannot be compared and count as equal.
 - A loop over components that solves along x and then y forms no batches. A loop over axes around a loop over components does.
 - Multigrid keeps the relations to its tolerance, not to rounding.
-- Components that kernels copy through a field of one component look unrelated, and are limited separately.
+- If kernels write the field before and between its solves, there is no survey. Copied components are then limited separately.
 
 The tests are in `src/solvers/solved_components_test.cpp`. All 12 cases of `KeepTheirSumRangeAndIntegrals` fail with separate limiters.

@@ -34,6 +34,8 @@ The correction of a first stage needs both fine substeps, and the second of thos
 The weights follow from the options of the flux updates. A kernel of the user could scale or copy a stage, which would
 lose conservation silently, and its declarations look like those of a source term. Hence `allow_uncorrected_fields`.
 
+Until that correction, Runge-Kutta stages have [a provisional one](bugs/mesh/subcycle-first-order-stages.md).
+
 ## Results
 
 `stage_exchange_test.cpp` advects a wave over three levels with 2 and 3 stages. The error falls by over 3.4 per

@@ -190,7 +190,7 @@ class SimulationBase : public Application {
   ControlBuilder add_control(std::function<void(Control&)> function);
   ControlBuilder add_while(Condition should_continue, const Body& body);
   ControlBuilder add_do_while(const Body& body, Condition should_continue);
-  /// Runs `body`. While `should_reject` then holds, restores the fields (not the scalars) and runs it again.
+  /// Runs `body`. While `should_reject` then holds, restores the fields and an implicit step's time, and runs it again.
   ControlBuilder add_retry(const Body& body, Condition should_reject);
   /// A patch of level l runs `body` 2^l times. Its kernels contribute to no reduction. Ghost values from other
   /// levels are linear in time.

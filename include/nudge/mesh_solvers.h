@@ -2,9 +2,9 @@
 // See docs/guide/solvers.md.
 //
 // Operations of one kind on several components of a field keep the linear relations between them, and the range of
-// each. Where levels meet, that lowers the order across lines and planes to 1, unless they are line solves or sums
-// with nothing between them but kernels that do not use the result field. Prolongation::kQuadratic gives up the range
-// instead, and limits_components_separately the relations.
+// each. If there is such a relation, that lowers the order across lines and planes to 1 where levels meet, unless they
+// are line solves or sums with nothing between them but kernels that do not use the result field.
+// Prolongation::kQuadratic gives up the range instead, and limits_components_separately the relations.
 #pragma once
 
 #include <cstdint>

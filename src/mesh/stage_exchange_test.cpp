@@ -1,5 +1,6 @@
 // Runge-Kutta stages and coupled flux updates in a subcycle.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -161,6 +162,21 @@ TEST(StageExchange, ConservesFieldsThatAreUpdatedFromEachOther) {
     program.add_advection(partner, program.state, 0.01);
   });
   for (const Field field : {program.state, partner}) program.expect_integral(field, 0);
+}
+
+// Expected failure: see journal/bugs/mesh/subcycle-wave-grows.md.
+TEST(StageExchange, KeepsAWaveWithoutDissipationBounded) {
+  StagedProgram program(4);
+  const Field partner =
+      program.simulation.add_field("partner", {.halo_width = 1, .prolongation = Prolongation::kQuadratic});
+  constexpr double kDt = 1.0 / 16;
+  program.simulation.add_subcycle([&] {
+    program.add_advection(partner, program.state, kDt / 2);
+    program.add_advection(program.state, partner, kDt);
+    program.add_advection(partner, program.state, kDt / 2);
+  });
+  const double amplitude = program.compute_max_error(400, [](const Point&) { return 2; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(amplitude, 5), "amplitude");
 }
 
 TEST(StageExchange, RefusesAFieldWithoutAValueAtTheStartOfTheSubstep) {

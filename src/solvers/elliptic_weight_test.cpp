@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -130,6 +131,14 @@ TEST(EllipticWeight, AppliedWeightGivesSecondOrder) {
   for (const std::vector<int>& axes : {std::vector{0, 1}, {0}}) {
     EXPECT_GT(std::log2(measure_error(8, axes) / measure_error(16, axes)), 1.8);
   }
+}
+
+// Expected failure: see journal/bugs/solvers/volume-weight.md.
+TEST(EllipticWeight, IsRefusedIfOnlyAContainsIt) {
+  const WeightedConduction problem{[](const Point& point) { return point[0]; },
+                                   [](const Point& point) { return 1 + point[0]; }};
+  const std::string message = problem.run_solve();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(message, ""), "message");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -64,6 +65,27 @@ TEST(WallCondition, TakesAnOffsetFromAField) {
     mesh.run_steps();
     EXPECT_LT(mesh.measure_max_error(solution, [](const Point& point) { return 1 + 3 * point[0]; }), 1e-9);
   }
+}
+
+// Expected failure: see journal/bugs/solvers/harmonic-mean-of-steep-b.md.
+TEST(WallCondition, IsOfSecondOrderIfACellFieldBNearlyVanishesAtTheWall) {
+  const auto measure_error = [](int patch_cells) {
+    TestMesh mesh(2, {.root_patches = {2, 1}, .patch_cells = patch_cells, .boundaries = {Boundary::kWall}});
+    const auto get_ghost = [](const WallGhost& ghost) {
+      return ghost.mirror_value + (ghost.is_upper ? 1 : -1) * ghost.cell_size[0];
+    };
+    const Field solution = mesh.add_field(get_zero, {.wall = get_ghost});
+    mesh.simulation.add_elliptic_solve("solve",
+                                       {.solution = solution,
+                                        .source = mesh.add_field([](const Point& point) { return point[0] - 1; }),
+                                        .a = 1.0,
+                                        .b = {mesh.add_field([](const Point& point) { return 0.01 + point[0]; })},
+                                        .axes = {0}});
+    mesh.run_steps();
+    return mesh.measure_max_error(solution, [](const Point& point) { return point[0]; });
+  };
+  const double error_ratio = measure_error(16) / measure_error(32);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(error_ratio, 3.2), "error_ratio");
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ corners and those of inputs repeat the nearest cell, which matters only to a ker
 **A reused input.** The first version ran the kernel on whatever its inputs held. A model tester overwrote a temporary input with another
 quantity after its last use at the wall, and a kernel that validates its input threw in 226 of 1,500 random programs. Now the kernel runs in a regrid
 only if each write of an input that can reach the regrid can also reach a reader of the ghost cells of the field or of its stages. Otherwise the
-extrapolation remains. A copy of the input at its last use would avoid that, at the price of a block and a copy in each regrid step; it was not tried.
+extrapolation remained at first, and a model tester measured an error of 0.155 instead of 0.013. Now a kernel that runs the boundary kernel copies such an input,
+in regrid steps and on patches at that wall, and the regrid reads the copy.
 
 **Limit.** Across a connection with a twist-shift or a transform, and with `corner_ghosts` in patches of 2 cells, a halo has no fine cells
 in its frame. It then only extrapolates at a kernel's wall, as it does toward the face itself.

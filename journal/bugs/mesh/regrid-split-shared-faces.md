@@ -20,7 +20,8 @@ divergence of the coarse cell changes, and nothing could keep it.
 
 **Cost.** One more stage in a regrid, only for patches with persistent face fields that send or receive such faces.
 
-**Limit.** Beyond a twist-shift or transform, copied faces are converted like ghost cells, and two patches that refine together keep their own.
+**Limit.** Beyond a twist-shift or transform, copied faces are converted like ghost cells. Two patches that refine together
+at first kept their own, which differed by 1e-3; the upper one now copies there too (`AreEqualAcrossATwistShiftIfBothPatchesRefine`).
 The first version used the unclamped cubic shift there, and a model tester saw a positive field fall to -0.10. It is now clamped as in a refinement.
 
 **Tests.** `SharedFaces.*`, in 2D and 3D with walls, periodic and unrefined axes. The first three fail with the former library, and

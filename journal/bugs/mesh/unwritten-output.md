@@ -87,6 +87,9 @@ Millions of instructions under callgrind, for `reference` on 64 patches of 16^3 
 So a run pays for up to one more step per level, and each audit of a flux update for one more call. The shock tube first seemed to take 41% more. That
 compared a unity build, in which its flux functions are inlined, with an ordinary one.
 
-**Not found.** An omission that begins in a later execution is found only by an audit or by `reference --check`.
+**Later omissions.** A model tester's cooling kernel skipped the cells that had reached a floor, which began in step 3, and committed zeros. Now any
+task that turns a nonzero value into 0, in a field that it updates in place without ghost cells, is checked too. A field at rest has no new zeros,
+so the objection in the table does not apply. It costs such a kernel one pass over its output, and a second call where it assigns new zeros. Stencil kernels, flux updates and payload
+kernels are left out, to keep them at their speed. Their later omissions are found only by an audit or by `reference --check`.
 
 **Tests.** `OutputCheck.*`, `FluxOutputCheck.*` and `tests/test_mesh_subclass.py`.

@@ -12,6 +12,9 @@ forms need no option:
 - three numbers of one sign with a dominant diagonal, as in compact schemes and splines;
 - off-diagonals of 1, -1 or 0 where all terms that can contain the cell size are fields, as in u(i - 1) - 2 u(i) + u(i + 1) = field.
 
-**Not detected.** Fields that hold the values of level 0, and a mass matrix plus so little diffusion that the off-diagonals stay positive.
+**A mass matrix plus weak diffusion** has positive off-diagonals too, and a model tester saw it decay 4 times too slowly. Diffusion lowers their ratio to the
+diagonal below 1/4. So the first form now needs a ratio from 1/4 to 1/2, or that of a common compact scheme.
+
+**Not detected.** Fields that hold the values of level 0.
 
 **Test.** `RefusesTheConstantsOfADerivativeOnlyAlongARefinedAxis` in `src/solvers/line_test.cpp`.

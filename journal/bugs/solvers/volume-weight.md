@@ -23,7 +23,9 @@ too if that axis is refined: a coarse line then shares its flux among fine lines
 | Face weights from the mean of two cells. | For w = r^2 the face at r = 0 gets the wrong weight, and an extrapolation to a wall can be negative. |
 | Face weights from a cell of size 0. | A cell mean such as ((r + h/2)^3 - (r - h/2)^3) / 3h becomes NaN. The size is 2^-16 h instead. |
 
-**Not detected.** If a is proportional to w, a varying b and the source are taken to contain it too.
+**Not detected.** If a is proportional to w, a varying b and the source are taken to contain it too. A model tester's
+conductivity of 1 + r without the radius gave a peak of 0.52 instead of 0.79. No check can refuse that and accept the correct b = r (1 + r), for the
+reason above: it is the correct program for the conductivity (1 + r) / r. `IsRefusedIfOnlyAContainsIt` is expected to fail.
 
 **Cost.** `kCheck` calls `volume_weight` once per cell and solve, `kApply` also once per face, and `kIncluded` never. Not timed.
 
