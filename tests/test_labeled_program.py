@@ -11,8 +11,7 @@ from cluster_harness import BINARY_DIRECTORY, run_program
 PROGRAM = BINARY_DIRECTORY / "labeled_application"
 
 
-@pytest.mark.parametrize("level", [1, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="exports average every field, whatever its restriction is"))])
+@pytest.mark.parametrize("level", [1, 0])
 def test_export_of_a_coarser_level_keeps_labels(tmp_path, level):
     run_program(PROGRAM, "reference", "--steps", 2, "--export-step", 2, "--format", "netcdf", "--level", level,
                 "--output", tmp_path / "step.nc")

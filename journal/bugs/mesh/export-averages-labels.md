@@ -4,9 +4,9 @@
 export at its default level 0 also had the label 3. By the code, the coarser levels of a plotfile and `read_dataset` do
 the same. The finest level is right.
 
-**Cause.** The configuration does not record a field's `restriction`, so `CellFieldReader` restricts every field with
+**Cause.** The configuration did not record a field's `restriction`, so `CellFieldReader` restricted every field with
 `kMean`.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The configuration [now records it](export-ignores-volume-weight.md).
 
-**Test.** `test_export_of_a_coarser_level_keeps_labels`, which is expected to fail.
+**Test.** `test_export_of_a_coarser_level_keeps_labels`.
