@@ -12,8 +12,9 @@ LOAD_LOCK ?= build/load.lock
 DEMO_WORKLOAD = workloads/campaign.toml --scale 4 --steps 20
 DEMO_DIRECTORY = build/demo
 
-# ccache then hashes relative paths, so that checkouts share its entries.
+# ccache then hashes relative paths and no working directory, so that checkouts share its entries.
 export CCACHE_BASEDIR ?= $(CURDIR)
+export CCACHE_NOHASHDIR = 1
 COMPILER_LAUNCHERS = CMAKE_C_COMPILER_LAUNCHER=ccache CMAKE_CXX_COMPILER_LAUNCHER=ccache
 
 .PHONY: build run edge compile-tests test test-unit test-end-to-end test-memory-bounds check test-quick lint \
@@ -73,14 +74,14 @@ lint:
 
 test-asan:
 	scripts/install-dependencies test
-	$(call build_preset,asan,build-asan,nudge_program unit_tests,$(call divide_jobs,2))
+	$(call build_preset,asan,build-asan,nudge_program blob unit_tests,$(call divide_jobs,2))
 	$(call run_ctest,build-asan) --label-regex unit
 	$(call run_pytest,build-asan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py tests/test_data_links.py
 
 # Only the components that start threads have unit tests worth running here.
 test-tsan:
 	scripts/install-dependencies test
-	$(call build_preset,tsan,build-tsan,nudge_program platform_test transport_test,$(call divide_jobs,4))
+	$(call build_preset,tsan,build-tsan,nudge_program blob platform_test transport_test,$(call divide_jobs,4))
 	$(call run_ctest,build-tsan) --tests-regex '^(platform|transport)$$'
 	$(call run_pytest,build-tsan,$(call divide_jobs,8)) tests/test_sanitized_cluster.py tests/test_data_links.py
 

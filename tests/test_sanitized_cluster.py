@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, WORKLOAD_DIRECTORY, LocalCluster, compute_reference, export_step, run_nudge
+from cluster_harness import (SMALL_WORKLOAD, WORKLOAD_DIRECTORY, LocalCluster, compute_reference, export_step,
+                             run_nudge, run_program)
 
 
 @pytest.mark.parametrize("policy, worker_count, cost_scale",
@@ -59,3 +60,15 @@ def test_many_workers_with_regrids_and_reductions_match_the_reference(
                  "--commit-interval", commit_interval]
     output = run_nudge("run", *arguments, "--nodes", 3, "--workers", worker_count, "--data-dir", tmp_path / "cluster")
     assert output.stdout == run_nudge("reference", *arguments).stdout
+
+
+def test_mesh_program_with_a_solver_matches_the_reference(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The workers share the caches of the mesh library and of its multigrid solver."""
+    for variable in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
+        monkeypatch.setenv(variable, f"log_path={tmp_path / 'sanitizer'}:halt_on_error=1")
+    input_path = tmp_path / "input.toml"
+    input_path.write_text("[mesh]\nroot_patches = 6\npatch_cells = 8\nmax_level = 1\n[solver]\ntolerance = 1e-3\n")
+    output = run_program("blob", "run", input_path, "--steps", 6, "--nodes", 3, "--workers", 6, "--data-dir",
+                         tmp_path / "cluster")
+    assert [path.read_text() for path in tmp_path.glob("sanitizer.*")] == []
+    assert output.stdout == run_program("blob", "reference", input_path, "--steps", 6).stdout

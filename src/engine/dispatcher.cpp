@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "graph/application_call.h"
+#include "platform/node_lock_check.h"
 
 namespace nudge {
 namespace {
@@ -183,6 +184,7 @@ Job* Dispatcher::report_ledger(Worker& worker) {
 }
 
 void Dispatcher::complete_job(std::size_t worker_index, Duration cpu_time) {
+  check_node_lock();
   Worker& worker = workers_[worker_index];
   if (worker.traced_start_time) {
     const bool has_visits = worker.job == &worker.visits;
@@ -224,6 +226,7 @@ void Dispatcher::finish_engine_job(Worker& worker, Duration cpu_time) {
 }
 
 Job* Dispatcher::acquire_job(std::size_t worker_index) {
+  check_node_lock();
   Worker& worker = workers_[worker_index];
   const bool was_idle = worker.idle_cause != nullptr;
   Job* job = start_job(worker, assign_job(worker));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "graph/input_guard.h"
+#include "platform/node_lock_check.h"
 
 namespace nudge {
 namespace {
@@ -98,6 +99,7 @@ void Engine::on_recovery_complete() {
 }
 
 void Engine::open_window() {
+  check_node_lock();
   core_.open_steps({window_.get_limit(), sampler_.get_step(), window_.get_final_step()});
   wake_workers();
 }
@@ -108,6 +110,7 @@ void Engine::fail_run(const std::string& reason) {
 }
 
 void Engine::fail_step(Step step, const std::string& reason) {
+  check_node_lock();
   if (step_failure_ && step_failure_->step <= step) return;
   step_failure_ = {step, reason};
   context_.platform.process.log(LogLevel::kInfo, fmt::format("the run will fail before step {}: {}", step, reason));
@@ -187,6 +190,7 @@ void Engine::report_progress() {
 }
 
 bool Engine::deliver_message(PatchMessage& message) {
+  check_node_lock();
   const bool is_delivered = core_.deliver_message(message);
   wake_workers();
   return is_delivered;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "engine/engine.h"
+#include "platform/node_lock_check.h"
 
 namespace nudge {
 namespace {
@@ -37,6 +38,7 @@ Step Engine::collect_finished_steps() {
 }
 
 void Engine::take_ledger(WorkerState& worker) {
+  check_node_lock();
   // Nothing that a ledger goes to may report a step as finished, since a part of the step would be missing.
   std::unique_ptr<WorkerLedger> ledger = std::move(spare_ledger_);
   NUDGE_CHECK(ledger != nullptr);
@@ -98,6 +100,7 @@ void Engine::wake_workers(WorkerState& worker, std::size_t own_job_count) {
 }
 
 void Engine::flush_messages(WorkerState& worker, bool is_packing) {
+  check_node_lock();
   const bool has_idle_worker = core_.get_idle_worker_count() > 0;
   router_.set_idle(has_idle_worker);
   router_.set_open_reduction(reducer_.has_open_contributions());
