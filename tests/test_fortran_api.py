@@ -12,8 +12,7 @@ from cluster_harness import BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S, run_program
 DEADLOCK_TIMEOUT_S = 10
 
 
-@pytest.mark.parametrize("flag", ["-fdefault-real-8", pytest.param("-fdefault-integer-8", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nudge_run_main passes a default integer as argc"))])
+@pytest.mark.parametrize("flag", ["-fdefault-real-8", "-fdefault-integer-8"])
 def test_module_compiles_with_wide_default_kinds(tmp_path, flag):
     run_program(shutil.which("gfortran"), flag, "-fsyntax-only", "-J", tmp_path, REPOSITORY / "include/nudge/nudge.f90")
 

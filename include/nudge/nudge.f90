@@ -254,7 +254,7 @@ contains
       call get_command_argument(argument_index, arguments(argument_index)%text(1:length))
       argv(argument_index) = c_loc(arguments(argument_index)%text)
     end do
-    nudge_run_main = c_run_main(argument_count + 1, argv, c_funloc(create_application))
+    nudge_run_main = c_run_main(int(argument_count + 1, c_int), argv, c_funloc(create_application))
   end function
 
   subroutine nudge_raise_error(message)

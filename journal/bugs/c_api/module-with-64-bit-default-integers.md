@@ -5,6 +5,6 @@ one gfortran reports a type mismatch in `argc`. `-fdefault-real-8` passes.
 
 **Cause.** `nudge_run_main` passes a default integer to an argument of the kind `c_int`.
 
-**Fix.** None yet: the bug is open.
+**Fix.** It converts the count.
 
-**Test.** `test_module_compiles_with_wide_default_kinds`, which is expected to fail.
+**Test.** `test_module_compiles_with_wide_default_kinds`.
