@@ -1,0 +1,13 @@
+# A resume on an empty mount point computes the run again from step 0
+
+**Found by** a model tester, on real processes. It is a remaining case of [an archive outage](unreadable-archive-was-empty.md).
+
+**Symptom.** The nodes lacked the records of the last commit, and the archive was not mounted at the resume. The run
+paused for a few seconds at most, and then computed its whole history again.
+
+**Cause.** The search takes a missing manifest for a loss if `run.identity` is readable. A resume writes that file to an
+empty directory, together with `unconfirmed.txt`, which the search does not consult.
+
+**Fix.** None yet.
+
+**Test.** `test_resume_on_an_empty_mount_point_does_not_compute_from_step_0`.

@@ -1,0 +1,61 @@
+"""A recomputation in a run whose archived steps are in another directory than its --archive."""
+
+import contextlib
+import subprocess
+
+import pytest
+
+from cluster_harness import SMALL_WORKLOAD, run_nudge, wait_until
+from test_backup_with_archive import mark_expected_failure
+from test_settings import run_to_step
+
+# Over twice the interval at which the search for a complete step is repeated.
+SEARCH_TIMEOUT_S = 12
+
+
+def remove_segments(directory):
+    """Returns the contents by path."""
+    segments = {path: path.read_bytes() for path in directory.glob("*/*.segment")}
+    for path in segments:
+        path.unlink()
+    return segments
+
+
+@pytest.mark.parametrize("is_mounted", [True, mark_expected_failure(
+    False, "the resume writes run.identity to the empty mount point, which the search then takes for the archive")])
+def test_resume_on_an_empty_mount_point_does_not_compute_from_step_0(processes, data_directory, tmp_path, is_mounted):
+    archive = tmp_path / "archive"
+    run_to_step(data_directory, 12, "--archive", archive, "--keep-last", 1, "--keep-every", 5)
+    remove_segments(data_directory)
+    if not is_mounted:
+        archive.rename(tmp_path / "unmounted")
+        archive.mkdir()
+    run = processes.start_nudge("run", SMALL_WORKLOAD, "--data-dir", data_directory, "--steps", 16, "--cost-scale", 0,
+                                "--recompute-after", 1)
+    run.wait_for_output(lambda: bool(run.read_lines()) or (archive / "unconfirmed.txt").exists(),
+                        "the run continues, or has found the mount point empty")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        run.process.wait(SEARCH_TIMEOUT_S)
+    assert "again from step 0" not in (data_directory / "n00" / "stderr.log").read_text()
+
+
+@pytest.mark.parametrize("has_recomputed", [False, mark_expected_failure(
+    True, "a recomputation takes back the release of later steps, and nothing restores it if the copies return")])
+def test_abandoned_recomputation_leaves_the_steps_of_a_former_archive_released(start_cluster, data_directory, tmp_path,
+                                                                               has_recomputed):
+    run_to_step(data_directory, 62, "--archive", tmp_path / "former", "--keep-last", 1, "--keep-every", 60)
+    options = ["--archive", tmp_path / "archive", "--recompute-after", 0]
+    if has_recomputed:
+        segments = remove_segments(data_directory)
+        cluster = start_cluster(3, *options, "--cost-scale", 20)
+        wait_until((tmp_path / "archive" / "unconfirmed.txt").exists, "the new archive is claimed")
+        (tmp_path / "archive" / "unconfirmed.txt").unlink()
+        wait_until(lambda: "stored" in (reason := cluster.get_status()["reason"] or "") and "step 0 of" not in reason,
+                   "a step is computed again")
+        cluster.run.process.kill()
+        cluster.kill_nodes(0, 1, 2)
+        for path, content in segments.items():
+            path.write_bytes(content)
+    start_cluster(3, *options).run.wait_for_lines(10)
+    wait_until(lambda: "60 nodes" not in run_nudge("list-steps", "--data-dir", data_directory).stdout.splitlines(),
+               "step 60, which no node has, is not listed as saved on the nodes", SEARCH_TIMEOUT_S)
