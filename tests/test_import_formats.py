@@ -102,6 +102,10 @@ def test_link_without_a_target_is_no_absent_time(path):
     lambda dataset: [attach_scale(dataset, index, f"grid/{name}c", CENTERS, name) for index, name in enumerate("xy")],
     lambda dataset: dataset.attrs.update(axisLabels=np.array(["x", "z"], "S"), dataOrder=np.bytes_("C")),
     lambda dataset: dataset.parent.attrs.update(axisLabels=["y", "x"], dataOrder="F"),
+    lambda dataset: [set_labels(dataset, "xy"), attach_scale(dataset, 0, "x", CENTERS),
+                     dataset.dims[1].attach_scale(dataset.file["x"])],
+    lambda dataset: [dataset.file.move("density", "E/x"), dataset.file["E"].attrs.update(axisLabels=["x", "y"]),
+                     dataset.file.update(link=h5py.SoftLink("E/x"), density=h5py.SoftLink("/link"))],
 ])
 def test_hdf5_names_of_dimensions_give_the_axes(path, name_dimensions):
     with h5py.File(path, "w") as file:
@@ -144,12 +148,14 @@ def test_hdf5_dataset_may_name_only_its_time(path, has_scale):
     assert time == 2.5 and np.array_equal(density, DENSITY)
 
 
-def test_unnamed_hdf5_dimensions_have_the_names_of_the_netcdf_library(path):
+@pytest.mark.parametrize("labels", [[], ["t", "y", "x"], ["time"]])
+def test_hdf5_dimensions_without_scales_have_the_names_of_the_netcdf_library(path, labels):
     with h5py.File(path, "w") as file:
         file.update({"a": np.zeros(7), "b/c": np.zeros((3, 5)), "density": [DENSITY.T, 0 * DENSITY], "time": [4.0, 5]})
+        set_labels(file["density"], labels)
     with netCDF4.Dataset(path) as dataset:
         name = dataset["density"].dimensions[0]
-    assert f"({name}: 2, " in get_import_error(path)
+    assert labels or f"({name}: 2, " in get_import_error(path)
     density, time = import_arrays(path, import__selection=f"{name}=0")
     assert time == 4 and np.array_equal(density, DENSITY)
 
@@ -197,6 +203,7 @@ def test_large_compressed_chunk_is_read_once(path, tmp_path):
     ("f8", 1e20, {"missing_value": np.float32(1e20)}, "fill value 1e+20"),
     ("i2", -999, {"scale_factor": 0.5, "valid_range": [0, 1000]}, "value -999, and its valid range is 0 to 1000"),
     ("i2", -999, {"scale_factor": 0.5, "valid_min": 0.0}, "value -999, and its valid range is 0 to inf"),
+    ("i2", 1200, {"scale_factor": 0.5, "valid_range": [0, 1000]}, "value 1200, and its valid range is 0 to 1000"),
     ("f8", 1, {"valid_range": [0.0, 1, 2]}, "valid_range has 3 numbers, expected 2"),
     ("f8", 1, {"scale_factor": np.ones(1, "f8, f8")}, "scale_factor is not one number"),
     ("f8", 1, {"ScaleFactor": 0.5}, "its attribute ScaleFactor is of an unknown convention"),
@@ -213,6 +220,7 @@ def test_attribute_that_changes_the_values_is_never_ignored(path, dtype, value, 
 @pytest.mark.parametrize("values, attributes", [
     ((DENSITY - 300).astype("i2"), {"add_offset": 300.0, "valid_range": [1.0, 256], "ScaleFactor": 1}),
     ((DENSITY - 300).astype("i2").view("u2"), {"add_offset": 300.0, "_Unsigned": "false"}),
+    (DENSITY - 1, {"add_offset": 1.0, "fill_value": 0, "missing_value": h5py.Empty("f8")}),
     ((DENSITY + 40000).astype("u2").view("i2"), {"add_offset": -40000.0, "_Unsigned": True}),
 ])
 def test_packed_values_are_decoded(path, values, attributes):

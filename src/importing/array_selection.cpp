@@ -20,11 +20,14 @@ std::vector<IndexSelection> match_selections(const VariableFile& file, const Sto
                                 [&](const auto& dimension) { return has_dimension_name(dimension, entry.first); });
   });
   const std::vector<std::string> generated_names =
-      has_unmatched_name ? file.list_dimension_names(variable) : std::vector<std::string>(variable.dimensions.size());
+      has_unmatched_name ? list_library_names(file, variable) : std::vector<std::string>(variable.dimensions.size());
   std::vector<IndexSelection> matches;
   for (const StoredDimension& dimension : variable.dimensions) {
     std::vector<std::string> names = dimension.names;
-    if (names.empty()) names.push_back(generated_names[matches.size()]);
+    // The library may also take the name of an unattached scale, which a label overrules.
+    const std::string& generated_name = generated_names[matches.size()];
+    if (names.empty() || (generated_name.starts_with("phony_dim_") && !has_dimension_name(dimension, generated_name)))
+      names.push_back(generated_name);
     std::erase_if(names, [&](const std::string& name) { return !selections.contains(name); });
     if (names.size() > 1)
       throw_error("the selection has {}, which name one dimension of '{}'", fmt::join(names, " and "), variable.path);
@@ -94,6 +97,13 @@ IndexSelections parse_selection(const std::string& text) {
 
 bool has_dimension_name(const StoredDimension& dimension, const std::string& name) {
   return std::ranges::count(dimension.names, name) > 0;
+}
+
+std::vector<std::string> list_library_names(const VariableFile& file, StoredVariable variable) {
+  for (StoredDimension& dimension : variable.dimensions) {
+    if (dimension.has_only_labels) dimension.names.clear();
+  }
+  return file.list_dimension_names(variable);
 }
 
 SelectedArray select_indices(const VariableFile& file, StoredVariable variable, const IndexSelections& selections) {

@@ -34,6 +34,8 @@ struct SelectedArray {
 /// Dimensions with one index are no axes. The others are in the order of their names if those are x, y and z, and
 /// otherwise the fastest is axis 0.
 void assign_axes(const VariableFile& file, const ImportedDomain& domain, SelectedArray& array);
+/// By dimension, the name that ncdump shows, which ignores labels.
+[[nodiscard]] std::vector<std::string> list_library_names(const VariableFile& file, StoredVariable variable);
 [[nodiscard]] std::string describe_dimensions(const VariableFile& file, const SelectedArray& array);
 
 /// True if one of the names of `dimension` is `name`.

@@ -96,7 +96,7 @@ class ClassicHeaderReader {
         continue;
       }
       const std::string bytes = read_padded_bytes(size_bytes);
-      if (!type) attribute.texts.push_back(bytes.substr(0, bytes.find('\0')));
+      if (!type || length == 0) attribute.texts.push_back(bytes.substr(0, bytes.find('\0')));
       attribute.type = type.value_or(StoredNumberType{});
       for (std::size_t index = 0; type && index < length; ++index)
         attribute.numbers.push_back(load_classic_number(&bytes[index * type->size_bytes], *type));

@@ -1,6 +1,7 @@
 #include "importing/hdf5_dimensions.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 
 #include "base/check.h"
@@ -40,6 +41,34 @@ void add_names_by_id(const Hdf5Handle& file, const std::vector<double>& ids, std
       if (id == std::vector{ids[index]}) add_scale_names(dimensions[index], dataset, path);
     }
   });
+}
+
+void add_labels(std::vector<StoredDimension>& dimensions, const std::vector<std::string>& labels,
+                const std::string& prefix) {
+  const std::vector<StoredDimension> unlabeled = dimensions;
+  for (std::size_t index = 0; index < labels.size(); ++index) {
+    if (labels[index].empty()) continue;
+    StoredDimension& dimension = dimensions[index];
+    dimension.has_only_labels |= dimension.names.empty();
+    // A scale that serves several dimensions names only the one that has its name as the label.
+    const bool has_shared_scale = !dimension.names.empty() && std::ranges::count(unlabeled, dimension.coordinate_path,
+                                                                                 &StoredDimension::coordinate_path) > 1;
+    if (has_shared_scale && std::ranges::count(dimension.names, labels[index]) == 0) dimension = {dimension.length};
+    add_dimension_name(dimension, labels[index], prefix + labels[index]);
+  }
+}
+
+/// The path of the hard link to which the last link of `path` leads.
+std::string resolve_soft_links(const Hdf5Handle& file, std::string path) {
+  constexpr int kMaxLinkCount = 16;
+  for (int count = 0; count < kMaxLinkCount; ++count) {
+    std::array<char, 4096> target{};
+    // It fails for a hard link.
+    if (call_netcdf("H5Lget_val", file.get_id(), path.c_str(), target.data(), target.size() - 1, kHdf5Default) < 0)
+      break;
+    path = (target.front() == '/' ? "" : get_group_prefix(path)) + target.data();
+  }
+  return path;
 }
 
 /// openPMD has them on the record, which is the dataset or its group.
@@ -102,13 +131,10 @@ std::vector<StoredDimension> read_hdf5_dimensions(const Hdf5Handle& file, const 
   for (std::size_t index = 0; index < std::min(scales.size(), dimensions.size()); ++index) {
     for (const Hdf5Handle& scale : scales[index]) add_scale_names(dimensions[index], scale, get_hdf5_path(scale));
   }
-  const std::string prefix = get_group_prefix(path);
-  for (const std::vector<std::string>& labels :
-       {read_hdf5_attribute(dataset, "DIMENSION_LABELS").texts, read_openpmd_labels(dataset),
-        read_openpmd_labels(find_hdf5_object(file, prefix).value())}) {
-    if (labels.size() != dimensions.size()) continue;
-    for (std::size_t index = 0; index < labels.size(); ++index)
-      add_dimension_name(dimensions[index], labels[index], prefix + labels[index]);
+  const Hdf5Handle group = find_hdf5_object(file, get_group_prefix(resolve_soft_links(file, path))).value();
+  for (const std::vector<std::string>& labels : {read_hdf5_attribute(dataset, "DIMENSION_LABELS").texts,
+                                                 read_openpmd_labels(dataset), read_openpmd_labels(group)}) {
+    if (labels.size() == dimensions.size()) add_labels(dimensions, labels, get_group_prefix(path));
   }
   return dimensions;
 }

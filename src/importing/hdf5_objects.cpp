@@ -168,7 +168,8 @@ StoredAttribute read_hdf5_attribute(const Hdf5Handle& object, const std::string&
   const Hdf5Handle attribute("H5Aopen", object.get_id(), name.c_str(), kHdf5Default);
   const Hdf5Handle type("H5Aget_type", attribute.get_id());
   const std::uint64_t count = get_hdf5_extent(Hdf5Handle("H5Aget_space", attribute.get_id())).element_count;
-  if (count == 0 || count > kMaxAttributeLength) return {};
+  if (count == 0) return {.texts = {""}};
+  if (count > kMaxAttributeLength) return {};
   const int type_class = call_hdf5("H5Tget_class", type.get_id());
   if (type_class == kHdf5StringClass) return {.texts = read_hdf5_texts(attribute, type, count)};
   // h5py stores a boolean as an enumeration.

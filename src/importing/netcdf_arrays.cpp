@@ -87,8 +87,9 @@ class NetcdfArrays final : public ArrayFile {
     // A label does not mark the dataset of its name as a scale.
     if (const auto entry = first_uses_.find(variable->path);
         entry != first_uses_.end() && variable->dimensions.size() == 1) {
-      variable->dimensions.front().names = entry->second.dimension.names;
-      variable->dimensions.front().coordinate_path = variable->path;
+      StoredDimension& dimension = variable->dimensions.front();
+      dimension = {dimension.length, entry->second.dimension.names, variable->path,
+                   dimension.has_only_labels || dimension.names.empty()};
     }
     const DecodedArray array = select_array(std::move(*variable), selections_);
     const std::vector<std::size_t>& shape = array.selection.shape;
@@ -206,7 +207,7 @@ class NetcdfArrays final : public ArrayFile {
     for (const std::string& path : file_->list_variable_paths()) {
       const StoredVariable other = file_->find_variable(path).value_or(StoredVariable{});
       add_known_names(other);
-      std::ranges::copy(file_->list_dimension_names(other), std::inserter(known_names_, known_names_.end()));
+      std::ranges::copy(list_library_names(*file_, other), std::inserter(known_names_, known_names_.end()));
       if (find_unknown_name() == selections_.end()) return;
     }
     throw_error("the selection names the dimension '{}', but its dimensions are: {}", find_unknown_name()->first,

@@ -92,6 +92,8 @@ void ValueDecoder::read_fill_values(const StoredVariable& variable) {
     const std::string word = normalize_attribute_name(name);
     if (word != "fillvalue" && word != "missingvalue") continue;
     for (const double number : list_attribute_numbers(name, attribute)) {
+      // A copy of a Zarr array has its default, which is ordinary data like that of HDF5.
+      if (name == "fill_value" && number == 0) continue;
       fill_values_.push_back(convert_attribute(number));
       // Doubles that are marked with 1e20 differ from the float 1e20 of the attribute.
       double decimal = 0;
@@ -117,8 +119,9 @@ void ValueDecoder::read_valid_range(const StoredVariable& variable) {
     const std::vector<double> numbers = list_attribute_numbers(name, attribute);
     if (numbers.size() != entry->second.size())
       throw_error("its attribute {} has {} numbers, expected {}", name, numbers.size(), entry->second.size());
-    // CF gives the range in stored units, with the variable's type. Other writers give it in the unpacked ones.
-    may_range_be_unpacked_ |= (scale_factor_ || add_offset_) && attribute.type != type_;
+    // CF gives the range in stored units, with the variable's type. Other writers give floats in unpacked units.
+    may_range_be_unpacked_ |=
+        (scale_factor_ || add_offset_) && attribute.type.kind == NumberKind::kFloat && attribute.type != type_;
     for (std::size_t index = 0; index < numbers.size(); ++index) {
       if (!std::isfinite(numbers[index])) continue;
       const bool is_converted = attribute.type == type_ || type_.kind == NumberKind::kFloat;

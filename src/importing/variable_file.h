@@ -21,7 +21,8 @@ struct StoredNumberType {
   friend bool operator==(const StoredNumberType&, const StoredNumberType&) = default;
 };
 
-/// Has neither numbers nor texts if it is of another type, or has over kMaxAttributeLength elements.
+/// Has neither numbers nor texts if it is of another type, or has over kMaxAttributeLength elements. An empty one
+/// has an empty text.
 struct StoredAttribute {
   StoredNumberType type;  ///< Of `numbers`.
   std::vector<double> numbers;
@@ -36,6 +37,7 @@ struct StoredDimension {
   std::vector<std::string> names;
   /// Of the variable with its coordinates, which need not exist. Empty if the dimension has no name.
   std::string coordinate_path;
+  bool has_only_labels = false;  ///< The NetCDF library knows it by a generated name.
 };
 
 struct StoredVariable {

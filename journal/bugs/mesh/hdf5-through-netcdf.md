@@ -15,6 +15,9 @@
 
 **Cause.** The NetCDF library loads the whole file into its own data model. **Fix.** [HDF5 reads the named datasets](../../reading-hdf5-directly.md).
 
+**A fault of the first fix**, found by another tester: a label replaced the generated name, so `phony_dim_0=0` no longer selected a record of a dimension labeled `t`, and the last one
+was imported silently. The generated name is now an alias. openPMD's labels are also found through a soft link, and a scale of two dimensions no longer contradicts their labels.
+
 **Cost.** A node holds the chunks of one read, or up to 128 MiB, for each variable while it imports. A dataset without scales no longer takes its axes or its default
 record from unattached scales of the same length, which the library had guessed.
 

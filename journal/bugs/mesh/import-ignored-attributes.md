@@ -6,8 +6,10 @@
 a packed variable with another type, `_Unsigned = "false"`, and the spellings of other conventions, such as `FillValue`.
 
 **Fix.** `ValueDecoder` gets all attributes of the variable before the run starts, and applies or refuses each that it knows by any spelling. A packed variable's range of
-another type is in stored units for some writers and in unpacked units for others, so a value is refused if it is outside in both. Names as general as `offset` or `scale` are still
+floats is in stored units for some writers and in unpacked units for others, so a value is refused if it is outside in both. Names as general as `offset` or `scale` are still
 ignored: they often describe the grid, and a refusal would stop valid files.
+
+A second tester showed that an integer range must count as stored units, and that a `fill_value` of 0, which is Zarr's default, is ordinary data.
 
 **Cost.** A file with a `ScaleFactor` other than 1 is refused.
 
