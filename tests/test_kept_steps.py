@@ -1,12 +1,13 @@
 """No step that must be kept is lost or hidden through `prune`, a backup or a recomputation."""
 
+import re
 import shutil
 import subprocess
 
 import pytest
 
-from cluster_harness import (BINARY_DIRECTORY, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, export_reference, export_step,
-                             run_nudge, run_program, wait_until)
+from cluster_harness import (BINARY_DIRECTORY, EXIT_RESUMABLE, NUDGE, SMALL_WORKLOAD, TIMEOUT_S, export_reference,
+                             export_step, run_nudge, run_program, wait_until)
 from test_prune_safety import run_batch_job
 from test_settings import list_verified_steps, run_to_step
 
@@ -17,6 +18,13 @@ BLOB_OPTIONS = ["--set", "mesh.root_patches=2", "--set", "mesh.patch_cells=8", "
 
 def list_steps(*location):
     return [int(line.split()[0]) for line in run_nudge("list-steps", *location).stdout.splitlines()]
+
+
+def corrupt_archived_step(archive, step):
+    path = max(archive.glob(f"step-{step:010}/*.segment"), key=lambda path: path.stat().st_size)
+    content = bytearray(path.read_bytes())
+    content[120] ^= 1  # In the first chunk.
+    path.write_bytes(content)
 
 
 @pytest.mark.parametrize("name", ["", "n00"])
@@ -103,14 +111,29 @@ def test_restored_step_of_a_moved_archive_makes_no_pruned_one_lost(tmp_path, res
 def test_recomputed_step_replaces_its_corrupt_archived_copy(data_directory, tmp_path, step):
     archive = tmp_path / "archive"
     run_batch_job(archive, step)
-    path = max(archive.glob(f"step-{step:010}/*.segment"), key=lambda path: path.stat().st_size)
-    content = bytearray(path.read_bytes())
-    content[120] ^= 1  # In the first chunk.
-    path.write_bytes(content)
+    corrupt_archived_step(archive, step)
     run_to_step(data_directory, 20, "--archive", archive, "--recompute-after", 1)
     assert list_verified_steps("--archive", archive) == sorted({5, 10, step, 15, 20})
     assert (export_step(step, tmp_path / "step", "--archive", archive)
             == export_reference(SMALL_WORKLOAD, 3, step, tmp_path / "reference"))
+
+
+def test_recomputed_step_of_killed_nodes_is_pending(start_cluster, data_directory, tmp_path):
+    archive = tmp_path / "archive"
+    run_batch_job(archive, 10)
+    corrupt_archived_step(archive, 10)
+    # The nodes release nothing to an unconfirmed directory, so they do not read the step back.
+    (archive / "mark.id").write_text("999999 1\n")
+    (archive / "unconfirmed.txt").touch()
+    cluster = start_cluster(3, "--archive", archive, "--recompute-after", 1)
+    wait_until((archive / "step-0000000015.manifest").exists, "the run has continued")
+    cluster.run.process.kill()
+    cluster.kill_nodes(0, 1, 2)
+    location = ["--data-dir", *data_directory.glob("n0?"), "--archive", archive]
+    assert re.search(r"lacks steps? 10\b", run_nudge("archive", "--check", *location,
+                                                     expected_code=EXIT_RESUMABLE).stdout)
+    run_nudge("archive", *location)
+    export_step(10, tmp_path / "step", "--archive", archive)
 
 
 @pytest.mark.parametrize("step", [10, 12, 15])

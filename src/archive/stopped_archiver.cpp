@@ -208,7 +208,9 @@ void StoppedArchiver::store_step(Step step) {
       defect.empty() ? finish_job() : fail_job({attempt_.speculative_error});
     });
   }
-  writer_.store_step(step, kept_steps_, InspectionDepth::kSizes, [this, step](bool is_written) {
+  const bool may_be_corrupt = source_.get_state().retention.unreleased_steps.contains(step.value);
+  const InspectionDepth depth = may_be_corrupt ? InspectionDepth::kContents : InspectionDepth::kSizes;
+  writer_.store_step(step, kept_steps_, depth, [this, step](bool is_written) {
     if (is_written) written_steps_.insert(step);
     finish_job();
   });

@@ -210,18 +210,22 @@ StepSet list_pending_steps(const std::filesystem::path& archive_directory,
                            const std::vector<std::filesystem::path>& data_directories) {
   std::vector<std::filesystem::path> directories = data_directories;
   directories.push_back(archive_directory);
-  const StoredCluster stored(directories);
-  StepSet steps;
-  const Step last_step = stored.get_node_step();
+  StoredCluster stored(directories);
+  const RetentionState retention = parse_retention_state(stored.get_run().variables);
+  std::set<Step> steps;
   for (const AbsentStep& absent : stored.list_absent_steps()) {
-    if (absent.is_on_nodes) steps.append_step(absent.step);
+    if (absent.is_on_nodes) steps.insert(absent.step);
   }
+  // A recomputation may have found the archived copy of such a step corrupt.
+  for (const std::uint64_t value : retention.unreleased_steps) {
+    const std::optional<StepVerification> result = stored.verify_in_archive(stored.read_commit({value}));
+    if (result && result->min_copies == 0 && stored.is_saved_on_nodes({value})) steps.insert(Step{value});
+  }
+  const Step last_step = stored.get_node_step();
   const std::vector<Step>& archived_steps = stored.get_archived_steps();
   const bool is_ahead = archived_steps.empty() || last_step > archived_steps.back();
-  if (is_ahead && last_step > steps.get_last_step() &&
-      last_step > parse_retention_state(stored.get_run().variables).origin_step)
-    steps.append_step(last_step);
-  return steps;
+  if (is_ahead && last_step > retention.origin_step) steps.insert(last_step);
+  return StepSet(steps);
 }
 
 }  // namespace nudge

@@ -11,8 +11,8 @@ copy.
 while it is the one from which a recovery would start. See [kept steps](../../kept-steps.md).
 
 My first version left the reading back to the release. In 6 of 600 seeds of the new campaign the run finished first, because a defect suspends releases
-until the next probe. So the end of an invocation reads all bytes of these steps.
+until the next probe. So the end of an invocation reads all bytes of these steps, and so do stopped nodes and the `archive` command.
 
-**Tests.** `test_recomputed_step_replaces_its_corrupt_archived_copy`, `fault_campaign --kept-steps`.
+**Tests.** `test_recomputed_step_replaces_its_corrupt_archived_copy`, `test_recomputed_step_of_killed_nodes_is_pending`, `fault_campaign --kept-steps`.
 
 **Cost.** A new key in the retention state. Nothing without a recomputation.
