@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "mesh/halo_prefetch.h"
+#include "mesh/padded_array.h"
 #include "mesh/region.h"
 #include "mesh/regrid_agreement.h"
 #include "mesh/state_checks.h"
@@ -66,6 +67,7 @@ void SimulationBase::build_stage(const StageInfo& info, StageBuilder& builder) c
 void SimulationBase::run_task(TaskContext& task) const {
   const Program& program = get_compiled_program();
   program.task_types[task.get_kernel()].second(PatchStage(program, task.get_stage()), task);
+  release_padded_arrays();
 }
 
 void SimulationBase::finish_stage(StageOutcome& outcome) const {

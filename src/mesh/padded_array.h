@@ -25,5 +25,7 @@ enum class ArrayLayout : std::uint8_t {
 /// the cache. Ghost cells that are never filled, and the margins, hold NaNs.
 [[nodiscard]] OutputView acquire_padded_array(const FieldSpec& field, ArrayLayout layout,
                                               std::span<const InputView> in_use);
+/// At the end of a task. If this thread's arrays are large, any thread may acquire them from now on.
+void release_padded_arrays();
 
 }  // namespace nudge::mesh
