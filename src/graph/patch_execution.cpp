@@ -171,6 +171,7 @@ MessageWait PatchExecution::get_message_wait() const {
 
 void PatchExecution::deliver_reduction(std::size_t await_index, const Buffer& values,
                                        std::vector<TaskIndex>& ready_tasks) {
+  missing_reduction_count_ -= has_reduction(await_index) ? 0 : 1;
   reductions_[await_index] = {.is_filled = true, .payload = values};
   release_blocker(graph_.get_awaits()[await_index].task, ready_tasks);
 }
@@ -271,9 +272,7 @@ bool PatchExecution::is_awaiting_message() const {
   return has_stage_ && !std::ranges::all_of(messages_, &Input::is_filled);
 }
 
-bool PatchExecution::is_awaiting_reduction() const {
-  return has_stage_ && !std::ranges::all_of(reductions_, &Input::is_filled);
-}
+bool PatchExecution::is_awaiting_reduction() const { return has_stage_ && missing_reduction_count_ > 0; }
 
 std::uint64_t PatchExecution::count_input_bytes() const {
   std::uint64_t size_bytes = 0;
@@ -319,8 +318,11 @@ void PatchExecution::count_blockers() {
   for (std::size_t index = 0; index < messages_.size(); ++index) {
     if (!messages_[index].is_filled) ++blocker_counts_[graph_.get_receives()[index].task];
   }
+  missing_reduction_count_ = 0;
   for (std::size_t index = 0; index < reductions_.size(); ++index) {
-    if (!reductions_[index].is_filled) ++blocker_counts_[graph_.get_awaits()[index].task];
+    if (reductions_[index].is_filled) continue;
+    ++blocker_counts_[graph_.get_awaits()[index].task];
+    ++missing_reduction_count_;
   }
 }
 

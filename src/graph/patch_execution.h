@@ -175,6 +175,7 @@ class PatchExecution {
   StageGraph graph_;
   SmallVector<std::uint32_t, 4> blocker_counts_;  ///< Unfinished predecessors and missing inputs.
   std::uint32_t unfinished_task_count_ = 0;
+  std::uint32_t missing_reduction_count_ = 0;  ///< The unfilled reductions_.
   ScratchMutex scratch_mutex_;
 };
 

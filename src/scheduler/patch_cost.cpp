@@ -1,5 +1,7 @@
 #include "scheduler/patch_cost.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -36,17 +38,46 @@ std::uint32_t make_order(OrderClass order_class, std::uint32_t key) {
 
 float get_relative_error(float left, float right) { return std::max(left, right) / std::min(left, right) - 1; }
 
-/// Searches from `first_index` on, cyclically: tasks usually recur in the same order.
-std::uint32_t find_or_add_task(decltype(PatchCost::history)& history, TaskIdentity identity, std::size_t first_index) {
-  const auto matches = [&](const TaskHistory& task) { return task.identity == identity; };
-  const auto middle = history.begin() + static_cast<std::ptrdiff_t>(std::min(first_index, history.size()));
-  auto found = std::find_if(middle, history.end(), matches);
-  if (found == history.end()) {
-    found = std::find_if(history.begin(), middle, matches);
-    if (found == middle) found = history.insert(history.end(), {.identity = identity});
+/// Finds the tasks of one stage in a history, and adds the new ones.
+class HistoryLookup {
+ public:
+  explicit HistoryLookup(decltype(PatchCost::history)& history) : history_(history) {}
+
+  /// Searches from `first_index` on, cyclically: tasks usually recur in the same order. Once that has cost more than
+  /// building an index, it builds one.
+  std::uint32_t find_or_add_task(TaskIdentity identity, std::size_t first_index) {
+    const std::size_t size = history_.size();
+    if (first_index < size && history_[first_index].identity == identity)
+      return static_cast<std::uint32_t>(first_index);
+    std::size_t index = size;
+    if (indices_ || compared_count_ > kComparisonsPerIndexEntry * size) {
+      index = find_indexed_task(identity);
+    } else {
+      for (std::size_t count = 0, next = first_index; count < size && index == size;
+           ++count, ++next, ++compared_count_) {
+        if (next >= size) next = 0;
+        if (history_[next].identity == identity) index = next;
+      }
+    }
+    if (index == size) history_.push_back({.identity = identity});
+    return static_cast<std::uint32_t>(index);
   }
-  return static_cast<std::uint32_t>(found - history.begin());
-}
+
+ private:
+  static constexpr std::size_t kComparisonsPerIndexEntry = 32;
+
+  /// A new task gets the next index.
+  std::size_t find_indexed_task(TaskIdentity identity) {
+    if (!indices_) indices_.emplace();
+    for (std::size_t index = indices_->size(); index < history_.size(); ++index)
+      indices_->try_emplace(std::pair(history_[index].identity.kernel, history_[index].identity.argument), index);
+    return indices_->try_emplace(std::pair(identity.kernel, identity.argument), history_.size()).first->second;
+  }
+
+  decltype(PatchCost::history)& history_;
+  std::size_t compared_count_ = 0;
+  std::optional<absl::flat_hash_map<std::pair<std::uint32_t, std::uint64_t>, std::size_t>> indices_;
+};
 
 }  // namespace
 
@@ -95,8 +126,9 @@ void CostModel::begin_stage(PatchCost& cost, std::span<const TaskIdentity> tasks
   cost.stage_count += tasks.empty() ? 0 : 1;
   cost.stage_seconds = 0;
   float probe_seconds = 0;
+  HistoryLookup lookup(cost.history);
   for (const TaskIdentity& identity : tasks) {
-    const std::uint32_t history_index = find_or_add_task(cost.history, identity, next_index);
+    const std::uint32_t history_index = lookup.find_or_add_task(identity, next_index);
     const float seconds = estimate_task_seconds(cost.history[history_index]);
     if (cost.stage_tasks.empty() || seconds < probe_seconds) {
       probe_seconds = seconds;

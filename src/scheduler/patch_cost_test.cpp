@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "base/hash.h"
 
 namespace nudge {
@@ -37,6 +39,26 @@ class CostModelTest : public ::testing::Test {
   CostModel model;
   PatchCost cost;
 };
+
+TEST_F(CostModelTest, FindsManyTasksInAnyOrderWithoutQuadraticTime) {
+  const auto measure_cpu_time = [&](std::size_t task_count) {
+    PatchCost target;
+    std::vector<TaskIdentity> tasks(task_count);
+    const std::clock_t start_time = std::clock();
+    begin_stage(target, task_count);
+    for (std::size_t index = 0; index < task_count; ++index) tasks[index].argument = task_count - 1 - index;
+    model.begin_stage(target, tasks, 1000);
+    const std::clock_t cpu_time = std::clock() - start_time;
+    EXPECT_EQ(target.history.size(), task_count);
+    for (std::size_t index = 0; index < task_count; ++index)
+      EXPECT_EQ(target.stage_tasks[index].history_index, tasks[index].argument);
+    return cpu_time;
+  };
+  constexpr std::size_t kFactor = 256;
+  std::clock_t linear_time = 0;
+  for (std::size_t index = 0; index < kFactor; ++index) linear_time += measure_cpu_time(200);
+  EXPECT_LT(measure_cpu_time(kFactor * 200), 32 * linear_time);
+}
 
 TEST_F(CostModelTest, DistrustsEstimatesForSomeTasksAfterAnOverrun) {
   for (int step = 0; step < 50; ++step) run_step(cost, {1, 1});
