@@ -36,8 +36,13 @@ Step StepSet::find_floor(Step step) const {
 }
 
 void StepSet::erase_after(Step step) {
-  std::erase_if(ranges_, [step](const StridedRange& range) { return range.first > step.value; });
+  ranges_.erase(std::ranges::upper_bound(ranges_, step.value, {}, &StridedRange::first), ranges_.end());
   if (!ranges_.empty()) ranges_.back().last = find_floor(step).value;
+}
+
+void StepSet::replace_tail(const StepSet& tail) {
+  erase_after({tail.ranges_.front().first - 1});
+  ranges_.insert(ranges_.end(), tail.ranges_.begin(), tail.ranges_.end());
 }
 
 Step StepSet::find_successor(Step step) const {

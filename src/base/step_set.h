@@ -23,6 +23,8 @@ class StepSet {
   /// Ignores a `step` that is not above get_last_step().
   void append_step(Step step);
   void erase_after(Step step);
+  /// Replaces the elements from the first one of `tail` on by `tail`, which is not empty.
+  void replace_tail(const StepSet& tail);
 
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
   /// Zero if the set is empty.

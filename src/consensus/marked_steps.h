@@ -16,6 +16,8 @@ void record_step_mark(const CommitRecord& commit, std::map<std::string, std::str
 void add_marked_steps(const std::vector<Step>& steps, std::map<std::string, std::string>& variables);
 /// Throws Error if the variable is malformed.
 [[nodiscard]] StepSet parse_marked_steps(const std::map<std::string, std::string>& variables);
+/// Zero if there is none. Throws Error if the end of the variable is malformed.
+[[nodiscard]] Step find_last_marked_step(const Variables& variables);
 /// `final_step`, or the earlier step in which the application has called end_run.
 [[nodiscard]] Step limit_final_step(Step final_step, const std::map<std::string, std::string>& variables);
 

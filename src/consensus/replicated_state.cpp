@@ -199,8 +199,7 @@ bool ReplicatedState::apply_entry(const LogEntry& entry) {
   if (!command || is_redundant(*command)) return true;
   const Step former_step = committed_step;
   std::visit([this](const auto& alternative) { apply_command(*this, alternative); }, *command);
-  return !is_step_progress(*command) || outcome != Outcome::kNone ||
-         parse_marked_steps(variables).get_last_step() > former_step;
+  return !is_step_progress(*command) || outcome != Outcome::kNone || find_last_marked_step(variables) > former_step;
 }
 
 void ReplicatedState::attach_members(const Buffer& encoding) {
