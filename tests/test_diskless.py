@@ -1,5 +1,6 @@
 """Hosts whose data directories are in RAM, and whose archive is written by the clock."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -116,3 +117,36 @@ def test_memory_bound_holds_with_rare_commits_in_ram(memory_directory: Path, tmp
     run_program("chain_application", "run", path, "--scale", 1, "--nodes", 3, "--commit-interval", 256, "--policy",
                 "none", "--data-dir", memory_directory / "data", "--report", tmp_path / "report.json")
     assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 150 << 20
+
+
+@pytest.mark.memory_bound
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="early messages are neither spilled nor limited in RAM")
+def test_memory_bound_holds_with_early_messages_in_ram(memory_directory: Path, tmp_path: Path) -> None:
+    """The last patch falls 250 MiB of messages behind, although every step is committed."""
+    path = tmp_path / "input.txt"
+    path.write_text("step_count 2\nround_count 2000\nmessage_bytes 65536\nlast_task_us 1000\n")
+    run_program("chain_application", "run", path, "--scale", 1, "--nodes", 3, "--policy", "none", "--data-dir",
+                memory_directory / "data", "--report", tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 150 << 20
+
+
+def test_segments_stay_small_with_mostly_unchanged_patches(processes: ProcessGroup, memory_directory: Path,
+                                                           tmp_path: Path) -> None:
+    """Under --keep-last 1, a segment and its successor must fit in 5 times the 24 MiB of their writer's fields."""
+    path = tmp_path / "workload.toml"
+    path.write_text("mesh = {patches_per_node = 12, patch_cells = 16, fields = 1}\nsteps = {count = 80}\n"
+                    "cost = {min_ms = 0.3, max_ms = 0.3}\n"
+                    "payload = {patch_fraction = 1, size_kib = 2048, modified_kib = 128}\n")
+    run = processes.start_process(BINARY_DIRECTORY / "nudge", "run", path, "--nodes", 3, "--workers", 4, "--policy",
+                                  "none", "--keep-last", 1, "--data-dir", memory_directory / "data")
+    sizes_bytes = set()
+
+    def sample_sizes() -> bool:
+        for segment in memory_directory.glob("data/*/*.segment"):
+            with contextlib.suppress(FileNotFoundError):
+                sizes_bytes.add(segment.stat().st_size)
+        return run.process.poll() is not None
+
+    wait_until(sample_sizes, "the run has ended")
+    assert run.process.returncode == 0
+    assert 0 < max(sizes_bytes) < 4 * (24 << 20)

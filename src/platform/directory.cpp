@@ -170,8 +170,7 @@ bool has_other_hard_link(const std::filesystem::path& path) {
 
 void unshare_file(const std::filesystem::path& path, FileAccess access) {
   if (!has_other_hard_link(path)) return;
-  DirectoryWriter(std::filesystem::absolute(path).parent_path(), access)
-      .replace_file(path.filename(), {read_file_range(path, 0, std::filesystem::file_size(path))});
+  DirectoryWriter(std::filesystem::absolute(path).parent_path(), access).replace_by_copy(path.filename());
 }
 
 long check_system_call(long result) {
@@ -274,6 +273,20 @@ void DirectoryWriter::sync_file(const std::string& name) {
 }
 
 void DirectoryWriter::replace_file(const std::string& name, const BufferChain& data, bool is_exclusive) {
+  replace_file(name, covers_whole_blocks(0, data), is_exclusive, [&](OpenFile& file) { write_chain(file, 0, data); });
+}
+
+void DirectoryWriter::replace_by_copy(const std::string& name) {
+  const FileHandle source(directory_ / name, O_RDONLY);
+  replace_file(name, /*is_direct=*/true, /*is_exclusive=*/false, [&](OpenFile& file) {
+    std::uint64_t offset = 0;
+    for (Buffer part; !(part = read_open_file(source, offset, kHugePageBytes)).empty(); offset += part.size())
+      write_chain(file, offset, {part});
+  });
+}
+
+void DirectoryWriter::replace_file(const std::string& name, bool is_direct, bool is_exclusive,
+                                   const std::function<void(OpenFile&)>& write_data) {
   files_.erase(name);
   const std::filesystem::path path = directory_ / name;
   invalidate_anchor(path);
@@ -283,10 +296,9 @@ void DirectoryWriter::replace_file(const std::string& name, const BufferChain& d
   const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
   const std::filesystem::path temporary_path = directory_ / temporary_name;
   try {
-    const bool is_direct = covers_whole_blocks(0, data);
     OpenFile file{create_file(temporary_name, is_direct), is_direct};
     if (access_ == FileAccess::kPrivate) mark_file_as_original(file.handle.get_descriptor());
-    write_chain(file, 0, data);
+    write_data(file);
     check_system_call(::fdatasync(file.handle.get_descriptor()));
     is_exclusive ? rename_exclusively(temporary_path, path) : std::filesystem::rename(temporary_path, path);
   } catch (const std::system_error&) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -108,6 +109,8 @@ class DirectoryWriter {
   void sync_file(const std::string& name);
   /// See Disk::create_exclusively for `is_exclusive`.
   void replace_file(const std::string& name, const BufferChain& data, bool is_exclusive = false);
+  /// Replaces the file by a copy of itself, of which it holds only a small part in memory.
+  void replace_by_copy(const std::string& name);
   void remove_file(const std::string& name);
   /// Without a sync. New pages of the page cache cost more CPU time than a direct write, so it is used only once the
   /// disk has been too slow.
@@ -139,6 +142,8 @@ class DirectoryWriter {
   };
 
   [[nodiscard]] FileHandle create_file(const std::string& name, bool is_direct) const;
+  void replace_file(const std::string& name, bool is_direct, bool is_exclusive,
+                    const std::function<void(OpenFile&)>& write_data);
   /// `is_direct` has no effect on a file that is open.
   [[nodiscard]] OpenFile& open_file(const std::string& name, bool is_direct);
   [[noreturn]] void report_deleted_file(const std::string& name);

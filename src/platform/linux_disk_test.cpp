@@ -131,6 +131,35 @@ TEST(DirectoryWriter, ReuseLeavesAHardLinkedSnapshotUnchanged) {
   EXPECT_EQ(read_file_range(directory.get_path() / "snapshot", 0, 4096), create_pattern(4096, 1));
 }
 
+TEST(DirectoryWriter, AppendToAHardLinkedFileCopiesItInParts) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "a.segment";
+  const Buffer part = create_pattern((1 << 20) + 1, 1);
+  constexpr std::uint64_t kPartCount = 128;
+  DirectoryWriter writer(directory.get_path());
+  for (std::uint64_t index = 0; index < kPartCount; ++index)
+    writer.write_file("a.segment", index * part.size(), {part});
+  fs::create_hard_link(path, directory.get_path() / "snapshot");
+
+  // Each read is one system call, whatever its size.
+  const auto count_read_calls = [] {
+    std::ifstream statistics("/proc/thread-self/io");
+    std::string key;
+    std::uint64_t count = 0;
+    while (statistics >> key >> count && key != "syscr:") {
+    }
+    return count;
+  };
+  const std::uint64_t former_count = count_read_calls();
+  writer.write_file("a.segment", kPartCount * part.size(), {part});
+  if (former_count > 0) {
+    EXPECT_GE(count_read_calls() - former_count, kPartCount / 4);
+  }
+  EXPECT_EQ(fs::file_size(directory.get_path() / "snapshot"), kPartCount * part.size());
+  for (std::uint64_t index = 0; index <= kPartCount; ++index)
+    ASSERT_EQ(read_file_range(path, index * part.size(), part.size()), part);
+}
+
 TEST(DirectoryWriter, WritesNothingToADirectoryThatAnotherUserHasPutInItsPlace) {
   if (::geteuid() != 0) GTEST_SKIP() << "chown needs root";
   const TemporaryDirectory parent;

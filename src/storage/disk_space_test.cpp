@@ -26,6 +26,25 @@ TEST(DiskSpace, KeptStepStoresUnchangedChunksCompressed) {
   EXPECT_EQ(cluster.export_from_cluster({3}, 0), cluster.get_expected_export({3}));
 }
 
+TEST(DiskSpace, KeptStepsDoNotRepeatTheUnchangedChunks) {
+  const auto count_written_bytes = [](std::uint64_t keep_last) {
+    StorageCluster cluster(3, {.patch_count = 3, .static_chunk_count = 32}, {.keep_last = keep_last, .keep_every = 4});
+    std::uint64_t size_bytes = 0;
+    cluster.get_machine(0).get_volume().intercept_write = [&](const std::string&, std::uint64_t, BufferChain& data) {
+      size_bytes += get_size_bytes(data);
+      return std::error_code();
+    };
+    for (int step = 1; step <= 17; ++step) {
+      EXPECT_TRUE(cluster.commit_steps(1));
+      // Retention deletes what it may before the next step.
+      cluster.get_simulator().run_for(2s);
+    }
+    EXPECT_EQ(cluster.export_from_cluster({17}, 0), cluster.get_expected_export({17}));
+    return size_bytes;
+  };
+  EXPECT_LT(count_written_bytes(1), count_written_bytes(8) * 5 / 4);
+}
+
 TEST(DiskSpace, RestartsWithinOneStepLeaveOneCopyOfIt) {
   for (const std::size_t restarted_count : {1, 3}) {
     StorageCluster cluster(3, {.rewritten_bytes = 100'000}, {.keep_last = 1});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/replica_store.h"
+
 namespace nudge {
 namespace {
 
@@ -84,6 +86,7 @@ void RecordWriter::on_commit() {
   for (const auto& [step, group] : groups_) held_bytes_ += group.data_bytes;
   for (const SegmentPointer& segment : {periodic_segment_, rolling_segment_}) {
     if (!segment) continue;
+    if (segment == rolling_segment_ && precedes_last_kept_commit(context_, segment->get_last_step())) continue;
     // The replicas delete a segment when the archive releases its last step, which this node may learn after them.
     const Step releasable_step =
         segment == periodic_segment_ ? context_.committed_step : context_.retention.get_target_state().horizon;

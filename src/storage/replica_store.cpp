@@ -17,7 +17,21 @@ constexpr Duration kDeletionRetryInterval = 5s;
 constexpr std::uint64_t kNextStepSpaceFactor = 2;
 constexpr const char* kCorruptBatchError = "a received batch does not match its hashes";
 
+/// True if the segment's largest step is over twice as large as its mean one.
+bool has_mostly_unchanged_data(const SegmentIndex& segment) {
+  std::set<Step> steps;
+  for (const BatchLocation& batch : segment.get_batches()) steps.insert(batch.step);
+  return steps.size() * segment.count_largest_step_bytes() > 2 * segment.get_batches().back().get_end_offset();
+}
+
 }  // namespace
+
+bool precedes_last_kept_commit(const StorageContext& context, Step step) {
+  const RunSettings& settings = context.control.get_settings();
+  const Step last_step = context.committed_step;
+  return settings.keep_every != 1 && step < last_step && last_step <= step + settings.commit_interval &&
+         last_step < settings.final_step && context.retention.get_target_state().is_kept(last_step);
+}
 
 ReplicaStore::ReplicaStore(StorageContext& context, Callbacks callbacks)
     : context_(context),
@@ -345,7 +359,8 @@ void ReplicaStore::delete_dropped_segments() {
   std::erase_if(replacement_deadlines_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(segments_, [&](const auto& entry) {
     if (!is_deletable(entry.second)) return false;
-    remove_file(entry.first);
+    // Such a segment has several times the size of the state, which its file's next segment would take at once.
+    remove_file(entry.first, !disk_.get_file_system_info().is_in_memory || !has_mostly_unchanged_data(entry.second));
     return true;
   });
   inherited_segments_.clear();
@@ -392,16 +407,17 @@ void ReplicaStore::discard_segment(const SegmentId& id) {
   has_unfinished_append(id) ? void(discarded_segments_.insert(id)) : remove_file(id);
 }
 
-void ReplicaStore::remove_file(const SegmentId& id) {
+void ReplicaStore::remove_file(const SegmentId& id, bool allows_reuse) {
   const std::string name = format_segment_name(id);
   rescanner_.remove_file(name);
   partly_indexed_names_.erase(name);
-  disk_.recycle(name, [this, id, name](std::error_code error) {
+  const auto finish_removal = [this, id, name](std::error_code error) {
     if (!error) return void(failed_deletions_.erase(id));
     if (failed_deletions_.insert(id).second)
       context_.log(LogLevel::kWarning, "cannot delete {}: {}", name, error.message());
     deletion_timer_.start_unless_pending(kDeletionRetryInterval);
-  });
+  };
+  allows_reuse ? disk_.recycle(name, finish_removal) : disk_.remove(name, finish_removal);
 }
 
 void ReplicaStore::retry_deletions() {
@@ -427,12 +443,19 @@ bool ReplicaStore::is_deletable(const SegmentIndex& segment) const {
     const Step step = segment.get_batches().front().step;
     return !has_unfinished_append(segment.get_id()) && context_.is_checkpoint_obsolete(step, segment.get_id().writer);
   }
-  if (has_recomputation_base(segment)) return false;
+  if (has_recomputation_base(segment) || may_be_continued(segment)) return false;
   return !has_unfinished_append(segment.get_id()) && segment.get_id() != compaction_output_ &&
          !running_repairs_.contains(segment.get_id()) &&
          (is_orphaned(segment) || std::ranges::all_of(segment.get_batches(), [&](const BatchLocation& batch) {
             return batch.step < deletion_limit_ && context_.retention.is_deletable(batch.step);
           }));
+}
+
+bool ReplicaStore::may_be_continued(const SegmentIndex& segment) const {
+  const Step last_step = std::ranges::max(segment.get_batches(), {}, &BatchLocation::step).step;
+  return precedes_last_kept_commit(context_, last_step) && context_.find_member(segment.get_id().writer) != nullptr &&
+         context_.control.get_status().state == RunState::kRunning &&
+         disk_.get_free_bytes() >= kReservedDiskBytes + kReplicaCount * segment.get_batches().back().get_end_offset();
 }
 
 bool ReplicaStore::is_orphaned(const SegmentIndex& segment) const {

@@ -14,6 +14,10 @@ namespace nudge {
 /// The batches that repair writes at a time start within this many bytes, so only so much of a copy can be torn.
 inline constexpr std::uint64_t kRepairWindowBytes = 1 << 20;
 
+/// True if the last commit is a kept step, which has a segment of its own, and `step` is the commit before it. The
+/// segment that ends with `step` then stays open and on its replicas until the next commit, even if `step` is dropped.
+[[nodiscard]] bool precedes_last_kept_commit(const StorageContext& context, Step step);
+
 /// Appends the batches that writers and repair send, and deletes the segments that retention has dropped.
 /// A batch is acknowledged only after its hashes were verified.
 class ReplicaStore {
@@ -107,7 +111,7 @@ class ReplicaStore {
   void send_append_reply(const Requester& requester, const BatchHeader& header, const std::string& disk_error,
                          bool is_corrupt = false);
   void discard_segment(const SegmentId& id);
-  void remove_file(const SegmentId& id);
+  void remove_file(const SegmentId& id, bool allows_reuse = true);
   void retry_deletions();
   void probe_disk(NodeId source, std::uint64_t size_bytes);
   /// Empty if the disk has space for `size_bytes`.
@@ -116,6 +120,8 @@ class ReplicaStore {
   [[nodiscard]] std::uint64_t count_reserved_bytes(const Requester& requester, const SegmentId& id) const;
   /// True if `segment` has only uncommitted steps, which are stored again because its writer or this replica was lost.
   [[nodiscard]] bool is_orphaned(const SegmentIndex& segment) const;
+  /// See precedes_last_kept_commit. False if the disk may need the space.
+  [[nodiscard]] bool may_be_continued(const SegmentIndex& segment) const;
   [[nodiscard]] bool has_unfinished_append(const SegmentId& id) const;
   [[nodiscard]] bool is_deletable(const SegmentIndex& segment) const;
 

@@ -28,6 +28,8 @@ constexpr std::uint64_t kMinSegmentsPerFreeSpace = 32;
 constexpr std::uint64_t kSegmentTargetStepCount = 64;
 /// A segment grows to this multiple of a step's unchanged bytes, so storing them again adds at most a quarter.
 constexpr std::uint64_t kUnchangedBytesFactor = 5;
+/// A directory in RAM has room for keep_last + 4 times the state: a segment, its last step's excess and its successor.
+constexpr std::uint64_t kExtraStepsInMemory = 2;
 /// A step that stored unusually much, such as the first, may have stored data that never changes.
 constexpr std::uint64_t kLargestStepFactor = 2;
 /// With little space, a segment is closed at this multiple of its largest step, while the second factor's is still
@@ -63,6 +65,8 @@ ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& i
 }
 
 void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) {
+  if (const auto next = bytes_by_step_.upper_bound(context_.durable_step); next != bytes_by_step_.begin())
+    encoder_.drop_keys_before(std::prev(next)->first);
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
     const std::uint64_t size_bytes = batch.location.get_end_offset() - batch.location.offset;
     max_step_bytes_ = std::max(max_step_bytes_, bytes_by_step_[batch.location.step] += size_bytes);
@@ -164,8 +168,11 @@ std::uint64_t ReplicatedSegment::estimate_unchanged_bytes() const {
 
 bool ReplicatedSegment::is_amortized() const {
   const std::uint64_t size_bytes = encoder_.get_end_offset();
-  return size_bytes > kLargestStepFactor * max_step_bytes_ &&
-         size_bytes >= kUnchangedBytesFactor * estimate_unchanged_bytes();
+  const std::uint64_t keep_last = context_.control.get_settings().keep_last;
+  const bool is_bounded = keep_last != 0 && context_.platform.disk.get_file_system_info().is_in_memory;
+  const std::uint64_t factor =
+      is_bounded ? std::min(kUnchangedBytesFactor, keep_last + kExtraStepsInMemory) : kUnchangedBytesFactor;
+  return size_bytes > kLargestStepFactor * max_step_bytes_ && size_bytes >= factor * estimate_unchanged_bytes();
 }
 
 bool ReplicatedSegment::is_short_of_space() const {

@@ -213,19 +213,31 @@ std::optional<ChunkExtent> SegmentEncoder::find_chunk(const ChunkKey& key) const
   const FirstChunk& chunk = first->second;
   if (chunk.serial == serial) return ChunkExtent{hash, chunk.offset, chunk.size_bytes, chunk.is_compressed};
   const auto later = later_chunks_.find(key);
-  return later == later_chunks_.end() ? std::nullopt : std::optional(later->second);
+  return later == later_chunks_.end() ? std::nullopt : std::optional(later->second.extent);
+}
+
+void SegmentEncoder::drop_keys_before(Step step) {
+  // Each pass follows as many insertions as it visits entries, at least.
+  if (later_chunks_.size() <= 2 * kept_key_count_) return;
+  absl::erase_if(later_chunks_, [step](const auto& entry) { return entry.second.last_step < step; });
+  kept_key_count_ = later_chunks_.size();
 }
 
 std::optional<ChunkExtent> SegmentEncoder::find_equal_chunk(const Chunk& chunk) {
   if (chunk.serial != 0 || chunk.data.empty()) {
-    if (const std::optional<ChunkExtent> extent = find_chunk(chunk.get_key())) return extent;
+    if (const std::optional<ChunkExtent> extent = find_chunk(chunk.get_key())) {
+      if (const auto later = later_chunks_.find(chunk.get_key()); later != later_chunks_.end())
+        later->second.last_step = std::max(later->second.last_step, header_.location.step);
+      return extent;
+    }
   }
   const auto copy = copied_chunks_.find(chunk.hash);
   if (copy == copied_chunks_.end() || copy->second.first.is_compressed != chunk.is_compressed ||
       copy->second.second != chunk.data) {
     return std::nullopt;
   }
-  return later_chunks_[chunk.get_key()] = copy->second.first;
+  later_chunks_[chunk.get_key()] = {copy->second.first, header_.location.step};
+  return copy->second.first;
 }
 
 ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
@@ -238,7 +250,7 @@ ChunkExtent SegmentEncoder::add_chunk(const Chunk& chunk) {
                            static_cast<std::uint32_t>(chunk.data.size()), chunk.is_compressed};
   const FirstChunk first{chunk.serial, extent.offset, extent.size_bytes, extent.is_compressed};
   if (!first_chunks_.try_emplace(chunk.hash, first).second) {
-    later_chunks_[chunk.get_key()] = extent;
+    later_chunks_[chunk.get_key()] = {extent, header_.location.step};
     // Another size means that the content is now compressed differently.
     const auto copy = copied_chunks_.find(chunk.hash);
     if (copied_bytes_ < kMaxCopiedBytes &&

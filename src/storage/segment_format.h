@@ -127,6 +127,9 @@ class SegmentEncoder {
 
   /// `records` are of one step, and each of their chunks has its data or is in this segment.
   [[nodiscard]] std::vector<EncodedBatch> encode_records(const std::vector<PatchRecord>& records);
+  /// May forget the keys that no record of `step` or a later one has. Later records cannot refer to them if `step` is
+  /// durable.
+  void drop_keys_before(Step step);
   /// Frees the copies, which only further records need.
   void release_copied_chunks() { copied_chunks_ = {}; }
 
@@ -146,6 +149,11 @@ class SegmentEncoder {
     bool is_compressed;
   };
 
+  struct LaterChunk {
+    ChunkExtent extent;
+    Step last_step;  ///< Of the records that have it.
+  };
+
   [[nodiscard]] ChunkExtent add_chunk(const Chunk& chunk);
   [[nodiscard]] std::optional<ChunkExtent> find_equal_chunk(const Chunk& chunk);
   [[nodiscard]] EncodedBatch finish_batch();
@@ -155,9 +163,10 @@ class SegmentEncoder {
   BufferChain pieces_{Buffer()};  ///< The first is for the header.
   bool has_packed_frame_ = false;
   absl::flat_hash_map<Hash128, FirstChunk> first_chunks_;
-  absl::flat_hash_map<ChunkKey, ChunkExtent> later_chunks_;  ///< Those whose hash was in first_chunks_ already.
+  absl::flat_hash_map<ChunkKey, LaterChunk> later_chunks_;  ///< Those whose hash was in first_chunks_ already.
   absl::flat_hash_map<Hash128, std::pair<ChunkExtent, Buffer>> copied_chunks_;
   std::vector<Hash128> newly_copied_hashes_;  ///< Their bytes are shared until encode_records returns.
+  std::size_t kept_key_count_ = 0;            ///< Of later_chunks_, when keys were last dropped.
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t referenced_bytes_ = 0;
 };

@@ -41,6 +41,25 @@ TEST(SegmentFormat, OnlyABatchWithAPackedFrameHasVersion3) {
   }
 }
 
+TEST(SegmentFormat, EncoderForgetsTheKeysOfRewrittenChunks) {
+  const StorageCluster cluster(3);
+  SegmentEncoder encoder(kSegment, {});
+  PatchRecord record = cluster.create_record({1}, 0);
+  const Chunk first_chunk = record.chunks.front();
+  // The first chunk is written with the same bytes in each step, and the second is equal to it and unchanged.
+  record.chunks.assign(2, first_chunk);
+  record.chunks[1].serial = 1000;
+  for (std::uint64_t step = 1; step <= 100; ++step) {
+    record.step = {step};
+    record.chunks[0].serial = step;
+    encoder.drop_keys_before({step - 1});
+    std::ignore = encoder.encode_records({record});
+    record.chunks[1].data = {};
+  }
+  for (std::uint64_t serial = 2; serial < 90; ++serial) EXPECT_FALSE(encoder.find_chunk({first_chunk.hash, serial}));
+  for (const std::uint64_t serial : {99, 100, 1000}) EXPECT_TRUE(encoder.find_chunk({first_chunk.hash, serial}));
+}
+
 TEST(SegmentFormat, FuzzedFileNeverYieldsWrongBytes) {
   StorageCluster cluster(3, {.patch_count = 1, .rewritten_bytes = 3700});
   ASSERT_TRUE(cluster.commit_steps(3));
