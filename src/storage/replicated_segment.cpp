@@ -65,8 +65,6 @@ ReplicatedSegment::ReplicatedSegment(StorageContext& context, const SegmentId& i
 }
 
 void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) {
-  if (const auto next = bytes_by_step_.upper_bound(context_.durable_step); next != bytes_by_step_.begin())
-    encoder_.drop_keys_before(std::prev(next)->first);
   for (EncodedBatch& batch : encoder_.encode_records(records)) {
     const std::uint64_t size_bytes = batch.location.get_end_offset() - batch.location.offset;
     max_step_bytes_ = std::max(max_step_bytes_, bytes_by_step_[batch.location.step] += size_bytes);
@@ -74,6 +72,9 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
     unacknowledged_.push_back({batch.location.step, batch.location.get_end_offset(), std::move(batch.bytes)});
   }
   if (first_records_end_offset_ == 0) first_records_end_offset_ = encoder_.get_end_offset();
+  // Not before the encoding: the writer has just supplied the chunks whose keys were missing.
+  if (const auto next = bytes_by_step_.upper_bound(context_.durable_step); next != bytes_by_step_.begin())
+    encoder_.drop_keys_before(std::prev(next)->first);
 }
 
 std::uint64_t ReplicatedSegment::send_batches(std::uint64_t min_window_bytes, std::uint64_t used_window_bytes) {
