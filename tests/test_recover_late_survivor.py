@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from cluster_harness import ENDLESS_STEP_COUNT, SMALL_WORKLOAD, get_status, run_nudge, wait_until
 
 # Longer than the 10 s without an arrival that end the formation of a small cluster.
@@ -12,8 +10,6 @@ MAX_START_DELAY_S = 16
 RESUMED_COMMIT_INTERVAL = 10_000
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a restart after `recover` waits only 10 s for the nodes that --nodes counts")
 def test_recovery_waits_for_the_log_of_a_late_survivor(start_cluster, processes):
     cluster = start_cluster(4)
     cluster.run.wait_for_lines(3)

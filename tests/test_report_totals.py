@@ -31,7 +31,6 @@ def test_tasks_after_a_kept_step_are_counted_once_after_a_loss(processes, tmp_pa
     assert read_report(tmp_path / "run.json")["tasks_applied"] == expected_count
 
 
-@pytest.mark.xfail(reason="a node that has missed a stop hands its totals to the next invocation", strict=False)
 def test_node_that_missed_a_stop_adds_no_steps_to_the_next_report(processes, tmp_path):
     commit_interval, final_step = 40, 80
     secret_path = tmp_path / "secret"

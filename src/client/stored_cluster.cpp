@@ -148,12 +148,14 @@ RunStatus StoredCluster::get_status() const {
   if (archive_end_) return archive_end_->status;
   if (has_outdated_outcome(run)) return {RunState::kPaused, describe_staleness(), run.committed_step};
   if (run.is_failed) return {RunState::kFailed, run.reason, run.committed_step};
-  if (run.is_finished || run.committed_step >= run.settings.final_step) {
-    return {RunState::kFinished, run.reason, run.committed_step};
+  if (run.is_finished || (run.committed_step >= run.settings.final_step && !run.recomputed_step)) {
+    return {RunState::kFinished, run.reason, run.committed_step, {}, {}, run.recomputed_step};
   }
   if (lacks_voter_majority()) return {RunState::kPaused, describe_staleness(), run.committed_step};
-  return {RunState::kPaused, "no node is running or answers. The run continues when its nodes are started again.",
-          run.committed_step};
+  return {.state = RunState::kPaused,
+          .reason = "no node is running or answers. The run continues when its nodes are started again.",
+          .committed_step = run.committed_step,
+          .recomputed_step = run.recomputed_step};
 }
 
 std::string StoredCluster::describe_staleness() const {

@@ -80,7 +80,10 @@ std::optional<StoredRun> read_stored_run(Disk& disk) {
                    .acknowledged_step = log.acknowledged_step,
                    .lineage = state->lineage,
                    .is_log_outdated = log.is_outdated,
-                   .is_log_intact = log.is_intact};
+                   .is_log_intact = log.is_intact,
+                   .recomputed_step = state->recovery_point.recomputation
+                                          ? std::optional(state->recovery_point.checkpoint.step)
+                                          : std::nullopt};
 }
 
 const StoredRun& select_latest_run(const std::vector<StoredRun>& runs) {

@@ -28,8 +28,9 @@ struct StoredRun {
   LogPosition position;
   Step acknowledged_step;  ///< The last step of the commit history.
   Lineage lineage;
-  bool is_log_outdated = false;  ///< See StoredLog::is_outdated. The outcome and the settings may then be old.
-  bool is_log_intact = false;    ///< See StoredLog::is_intact.
+  bool is_log_outdated = false;         ///< See StoredLog::is_outdated. The outcome and the settings may then be old.
+  bool is_log_intact = false;           ///< See StoredLog::is_intact.
+  std::optional<Step> recomputed_step;  ///< See RunStatus.
 };
 
 /// What a node finds on its disk when it starts.

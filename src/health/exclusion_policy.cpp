@@ -71,7 +71,8 @@ void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples, Ste
   for (const NodeId node : degraded_nodes_) {
     if (samples.contains(node)) count_probe_round(node);
   }
-  check_handovers(computed_step);
+  // A root without patches computes no step.
+  check_handovers(std::max(computed_step, control_.get_status().get_completed_step()));
 }
 
 double ExclusionPolicy::estimate_replay_seconds() const { return kReplayFactor * uncommitted_overhead_seconds_; }

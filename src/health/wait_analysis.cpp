@@ -22,6 +22,8 @@ constexpr double kTrafficCpuShare = 0.4;
 constexpr double kMinCpuSlowdown = 1.45;
 /// A probe must stay below this share of both limits.
 constexpr double kProbeLimitShare = 0.6;
+/// The mean on the link of the large probes exceeds this, even among heartbeats.
+constexpr double kMinLargeProbeBytesPerUnit = 16 << 10;
 /// Every round deducts this from a node's loss.
 constexpr double kToleratedLossFraction = 0.05;
 /// More than a single stall spans.
@@ -36,6 +38,8 @@ constexpr int kMinSharingRoundCount = 2;
 constexpr double kRejoinedLostSeconds = 0.25;
 /// The share of a node's lost time that a round without a loss keeps.
 constexpr double kLossDecay = 0.75;
+/// The same for the excess of a link. Retransmission timeouts stall other links in each round.
+constexpr double kLinkExcessDecay = 0.9;
 /// A disk that is busy for this share of the time cannot keep up, even if its writers have turned to other replicas.
 constexpr double kSaturatedFraction = 0.9;
 /// A CPU this slow contributes less than the loans that relieve it cost.
@@ -173,6 +177,12 @@ std::map<NodeId, double> WaitAnalyzer::estimate_traffic_fractions(const std::map
   return fractions;
 }
 
+bool WaitAnalyzer::has_enough_bandwidth(const Wait& wait, double bytes_per_second) const {
+  if (bytes_per_second < kMinLargeProbeBytesPerUnit * get_units_per_second(wait)) return false;
+  return typical_.received_bytes_per_second * wait.time_fraction <
+         kProbeLimitShare * kMinExcessFraction * bytes_per_second;
+}
+
 /// A slow node delays its links to all peers, in this round or over several. So each slow link is charged to the end
 /// with more such evidence.
 void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
@@ -182,6 +192,8 @@ void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
   // With more than one transfer under way to the typical node, the whole network is congested, and queues vary widely.
   const double congestion_factor = std::max(count_concurrent_transfers(), 1.0);
   std::vector<std::tuple<NodeId, NodeId, Excess>> slow_links;
+  for (auto& [ends, sum] : recent_link_excesses_) sum *= kLinkExcessDecay;
+  std::erase_if(recent_link_excesses_, [](const auto& entry) { return entry.second < kMinExcessFraction / 10; });
   std::map<NodeId, double> traffic_fractions = estimate_traffic_fractions(samples);
   std::map<NodeId, double> evidence;
   for (const auto& [node, record] : records_) evidence[node] = record.lost_seconds / round_seconds_;
@@ -189,19 +201,46 @@ void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
   for (const auto& [node, sample] : samples) {
     for (auto [peer, wait, bytes_per_second] : sample.slowest_links) {
       const bool is_probe = degraded_nodes_.contains(node) || degraded_nodes_.contains(peer);
+      if (is_probe && has_enough_bandwidth(wait, bytes_per_second)) continue;
       wait.delay /= static_cast<float>(congestion_factor * std::max(get_load_factor(node), get_load_factor(peer)));
       std::optional<Excess> excess = find_excess(Resource::kLink, wait, is_probe);
       // Any node would lose this time in the same role, such as that of a tree parent with large reductions.
       if (excess && !is_probe) excess->time_fraction -= std::max(traffic_fractions[peer], traffic_fractions[node]);
       if (!excess || excess->time_fraction <= 0) continue;
       slow_links.emplace_back(peer, node, *excess);
+      if (!is_probe) recent_link_excesses_[{peer, node}] += std::min(excess->time_fraction, 1.0);
       for (const NodeId end : {peer, node}) evidence[end] += excess->time_fraction;
     }
   }
+  const std::set<NodeId> ordinary_nodes = list_ordinary_link_ends();
   for (const auto& [source, destination, excess] : slow_links) {
-    Excess& charged = excesses_[evidence[source] >= evidence[destination] ? source : destination][Resource::kLink];
+    const NodeId node = evidence[source] >= evidence[destination] ? source : destination;
+    if (ordinary_nodes.contains(node) && !degraded_nodes_.contains(node)) continue;
+    Excess& charged = excesses_[node][Resource::kLink];
     charged = std::max(charged, excess);
   }
+}
+
+std::set<NodeId> WaitAnalyzer::list_ordinary_link_ends() const {
+  std::map<NodeId, double> sums;
+  for (const auto& [ends, sum] : recent_link_excesses_) {
+    for (const NodeId end : {ends.first, ends.second}) sums[end] += sum;
+  }
+  // At most a third of the members can be excluded, so the links between the others show the state of the network.
+  const std::size_t member_count = std::max(member_count_, sums.size());
+  std::vector<std::pair<NodeId, double>> ranking(sums.begin(), sums.end());
+  std::ranges::stable_sort(ranking, std::greater{}, &std::pair<NodeId, double>::second);
+  ranking.resize(std::min(ranking.size(), std::max<std::size_t>(member_count / 3, 1)));
+  const std::map<NodeId, double> worst_nodes(ranking.begin(), ranking.end());
+  double other_sum = 0;
+  for (const auto& [ends, sum] : recent_link_excesses_) {
+    if (!worst_nodes.contains(ends.first) && !worst_nodes.contains(ends.second)) other_sum += 2 * sum;
+  }
+  std::set<NodeId> nodes;
+  for (const auto& [node, sum] : sums) {
+    if (sum * static_cast<double>(member_count - worst_nodes.size()) < kOutlierFactor * other_sum) nodes.insert(node);
+  }
+  return nodes;
 }
 
 /// The share of the cluster's time that waits for a member, less its share of the work and the tolerance, if positive.

@@ -70,7 +70,12 @@ class WaitAnalyzer {
   [[nodiscard]] double compute_load_factor(const WaitSample& sample) const;
   /// The share of the time that each node's bytes beyond the typical ones would take on a typical link.
   [[nodiscard]] std::map<NodeId, double> estimate_traffic_fractions(const std::map<NodeId, WaitSample>& samples) const;
+  /// True for a link with large probes, if the typical node's bytes would take a harmless time at its rate. The delay
+  /// of such a probe says nothing about that of the workload's small messages.
+  [[nodiscard]] bool has_enough_bandwidth(const Wait& wait, double bytes_per_second) const;
   void charge_links(const std::map<NodeId, WaitSample>& samples);
+  /// The members whose recent slow links are no worse than those between the others, as with packet loss everywhere.
+  [[nodiscard]] std::set<NodeId> list_ordinary_link_ends() const;
   [[nodiscard]] std::map<NodeId, double> estimate_loss_fractions(const std::map<NodeId, WaitSample>& samples) const;
   [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);
 
@@ -80,6 +85,8 @@ class WaitAnalyzer {
   TypicalNode typical_;
   std::map<NodeId, Excesses> excesses_;  ///< Of the last round.
   std::map<NodeId, NodeRecord> records_;
+  /// By the ends of a link between active members: its excess time fractions, of which older rounds count less.
+  std::map<std::pair<NodeId, NodeId>, double> recent_link_excesses_;
 };
 
 }  // namespace nudge

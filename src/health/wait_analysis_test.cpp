@@ -97,6 +97,19 @@ TEST_F(WaitAnalyzerTest, PacketLossOnAnotherLinkInEachRoundIsChargedToTheirCommo
   EXPECT_THAT(suspects, ElementsAre(Pair(kSlowNode, Resource::kLink)));
 }
 
+TEST_F(WaitAnalyzerTest, StallsOfLinksBetweenAllNodesAreChargedToNone) {
+  constexpr std::uint64_t kNodeCount = 5;
+  for (std::uint64_t round = 0; round < 30; ++round) {
+    samples_.erase(samples_.upper_bound(NodeId{kNodeCount}), samples_.end());
+    for (auto& [node, sample] : samples_) {
+      sample.idle_fraction = 0.9F;
+      sample.received_units_per_second = 10;
+      sample.slowest_links = {{NodeId{(node.value + round % 4) % kNodeCount + 1}, {0.5F, 0.8F}}};
+    }
+    EXPECT_THAT(add_rounds(1), IsEmpty()) << round;
+  }
+}
+
 TEST_F(WaitAnalyzerTest, SlowIncomingLinkIsNotChargedToTheSenders) {
   samples_[kSlowNode].slowest_links = {{NodeId{20}, {0.1F, 0.6F}}, {NodeId{21}, {0.1F, 0.6F}}};
   EXPECT_THAT(add_rounds(10), ElementsAre(Pair(kSlowNode, Resource::kLink)));
@@ -118,6 +131,17 @@ TEST_F(WaitAnalyzerTest, ProbesFailAtADelayThatWouldNotExclude) {
   samples_[kSlowNode] = {.node = kSlowNode};
   EXPECT_THAT(add_rounds(1), IsEmpty());
   EXPECT_TRUE(analyzer_.has_passed_probes(kSlowNode));
+}
+
+TEST_F(WaitAnalyzerTest, LargeProbesPassIfTheWorkloadNeedsLittleOfTheirBandwidth) {
+  analyzer_.set_degraded_nodes({kSlowNode});
+  for (const float bytes_per_second : {1e5F, 1e7F}) {
+    for (auto& [node, sample] : samples_) sample.received_bytes_per_second = bytes_per_second;
+    // 1 MB in 0.1 s.
+    samples_[kSlowNode] = {.node = kSlowNode, .slowest_links = {{NodeId{20}, {0.02F, 0.1F}, 1e6F}}};
+    EXPECT_THAT(add_rounds(1), IsEmpty());
+    EXPECT_EQ(analyzer_.has_passed_probes(kSlowNode), bytes_per_second < 1e6F);
+  }
 }
 
 TEST(TransferMeterTest, OverlappingTransfersCountAsOneBurst) {

@@ -125,7 +125,8 @@ void WaitMeter::add_link_waits(double seconds, WaitSample& sample) {
   constexpr double kPeakDecayFactor = 0.25;
   peak_link_bytes_per_second_ *= kPeakDecayFactor;
   for (auto& [id, peer] : peers_) {
-    if (start_.time > peer.expiry_time) peer.min_clock_difference.reset();
+    // The last messages of a silent peer may have been delayed by an outage, and no later one corrects their minimum.
+    if (start_.time > peer.expiry_time || peer.received_bytes == 0) peer.min_clock_difference.reset();
     const auto bytes_per_second = static_cast<float>(std::exchange(peer.received_bytes, 0) / seconds);
     sample.received_bytes_per_second += bytes_per_second;
     if (peer.messages.get_unit_count() == 0) continue;

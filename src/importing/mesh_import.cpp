@@ -308,7 +308,12 @@ class FileImport final : public InitialData {
     return fmt::format("selection '{}', variables {}", options_.selection, options_.variables);
   }
   [[nodiscard]] std::string get_fingerprint() const override {
-    return use_file([](const MatchedFile& file) { return file.get_fingerprint(); });
+    return use_file([this](const MatchedFile& file) {
+      // A recomputation asks long after the file was opened.
+      if (std::error_code error; !std::filesystem::exists(options_.path, error))
+        throw Error(error ? error.message() : "it no longer exists");
+      return file.get_fingerprint();
+    });
   }
   [[nodiscard]] bool has_finer_cells(const PatchLocation& location) const override {
     return use_file([&](const MatchedFile& file) { return file.has_finer_cells(location); });

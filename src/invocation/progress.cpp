@@ -40,7 +40,7 @@ void ProgressDisplay::show_progress(Step committed_step, Step final_step, const 
   update_time_ = std::chrono::steady_clock::now();
   const std::string line = fmt::format("at step {} of {}, {:.0f} steps per hour, {:.1f}% lost time, {} left",
                                        committed_step, final_step, steps_per_hour, 100 * compute_lost_fraction(totals),
-                                       format_duration(3600 * remaining_count / steps_per_hour));
+                                       format_duration(3600 * remaining_count / forecast_steps_per_hour(totals)));
   if (!is_terminal_) {
     if (std::exchange(printed_line_, line) != line) show_message(line);
     return;

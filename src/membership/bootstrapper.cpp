@@ -281,7 +281,14 @@ Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::o
       is_continuation ? now - growth_time_ >= options_.timeouts.get_election_grace_period() : is_startup_over();
   if (joiners.size() < expected_count && !is_quiet)
     return announce_formation(describe_formation(joiners.size(), expected_count));
-  // A forced restart has no quorum that would include the newest log, and `--nodes` may omit a survivor.
+  // A forced restart has no quorum that would include the newest log.
+  if (latest && is_abandoned(joiners) && joiners.size() < options_.expected_node_count) {
+    return announce_pause(fmt::format(
+        "{} of {} nodes have joined since the run was recovered, and the others may have newer logs. Start them, or "
+        "start these with --nodes {} if the others are lost for good.",
+        joiners.size(), options_.expected_node_count, joiners.size()));
+  }
+  // `--nodes` may omit a survivor.
   if (latest && is_abandoned(joiners) && now - growth_time_ < options_.timeouts.get_silence_timeout())
     return announce_formation("waiting for further logs after `nudge recover`");
   const bool has_all_voters = latest && !is_abandoned(joiners) && match_voters(latest->log, joiners).is_complete();
@@ -458,12 +465,12 @@ void Bootstrapper::finish_round(const Round& round) {
     const EndMarks end_steps =
         previous ? list_possible_end_steps(state, select_main_run(joiners_.get_joiners())) : EndMarks{};
     const RunSettings former_settings = std::exchange(state.settings, options_.settings);
-    state.outcome = Outcome::kNone;
-    state.outcome_reason.clear();
     store_seed_list(options_.join_addresses, previous && has_unmoved_voter(previous->configuration, acceptors), state);
     if (previous) archive_.reconcile_with_archive(state);
     if (previous) apply_prune_marks(joiners_.list_prune_marks(), state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
+    state.outcome = Outcome::kNone;
+    state.outcome_reason.clear();
     // The marks themselves follow with the admissions, for which retention might not wait.
     if (options_.keep_end_steps) options_.keep_end_steps(end_steps, state.committed_step, state.variables);
     check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));

@@ -1,5 +1,6 @@
 // Old, empty and damaged logs never restart a run. ControlCluster fails a test in which a step is committed twice.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "consensus/log_file.h"
 #include "membership/testing/control_cluster.h"
@@ -37,6 +38,20 @@ TEST(RestartTest, ReplacedVoterAndTwoEmptyDisksDoNotForkARunningCluster) {
   EXPECT_THAT(cluster.get_status(1).reason, HasSubstr("stop n00, run `nudge recover`"));
   cluster.get_simulator().get_fabric().heal_partition();
   EXPECT_TRUE(cluster.wait_until_running(6));
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(RestartTest, FourNodesContinueAfterTwoAreReplaced) {
+  ControlCluster cluster({.node_count = 4, .seed_count = 3});
+  cluster.start_all_nodes();
+  ASSERT_TRUE(cluster.wait_until_running(4));
+  for (const MachineIndex index : {1, 3}) {
+    cluster.get_machine(index).kill();
+    cluster.get_machine(index).get_volume().files.clear();
+  }
+  cluster.start_nodes({1, 3});
+  const bool is_running = cluster.wait_until_running(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_running), "is_running");
 }
 
 TEST(RestartTest, RootThatWasBlockedDoesNotCallItsDiskEmpty) {

@@ -44,7 +44,8 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
     const bool is_founding = !kInputFilesRecordedVariable.is_set(state.variables);
     if (is_founding) record_input_files(files, archive, state);
     record_recomputation_request(recomputation_request, is_founding, state.variables);
-    record_first_epoch(state.epoch + 1, is_restart, state.variables);
+    // The outcome is still that of the former invocation.
+    record_first_epoch(state.epoch + 1, is_restart && state.outcome == Outcome::kNone, state.variables);
     record_initial_data(application, state.committed_step, state.variables);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);

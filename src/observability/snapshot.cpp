@@ -271,7 +271,7 @@ Json list_pause_events(const MemberHistory& members) {
 std::string describe_run_state(const DashboardSnapshot& snapshot) {
   const StatusReply& cluster = snapshot.cluster;
   const RunState state = cluster.status.state;
-  if (state == RunState::kFinished && cluster.status.committed_step < cluster.final_step) return "stopped";
+  if (state == RunState::kFinished && cluster.status.get_completed_step() < cluster.final_step) return "stopped";
   const bool is_degraded = cluster.totals.members.missing_count > 0 || !snapshot.silent_names.empty() ||
                            cluster.min_copies.value_or(kReplicaCount) < kReplicaCount;
   return state == RunState::kRunning && is_degraded ? "degraded" : std::string(format_state(state));
@@ -304,7 +304,8 @@ Json build_dashboard_data(const DashboardSnapshot& snapshot) {
       {"end_date_s", snapshot.end_date ? Json(to_unix_seconds(*snapshot.end_date)) : Json()},
       {"elapsed_s", to_seconds(members.elapsed_time)},
       {"committed_step", cluster.status.committed_step.value},
-      {"computed_step", computed_step.value},
+      {"computed_step", cluster.status.recomputed_step.value_or(computed_step).value},
+      {"forecast_steps_per_hour", forecast_steps_per_hour(cluster.totals)},
       {"final_step", cluster.final_step.value},
       {"node_count", members.node_count - std::min(members.node_count, snapshot.silent_names.size())},
       {"expected_node_count", members.node_count + members.missing_count},

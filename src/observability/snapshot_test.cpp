@@ -34,6 +34,18 @@ std::string decode_cells(const Json& window) {
   return cells;
 }
 
+TEST(DashboardTest, ShowsTheRecomputedStepAndForecastsWithoutItsGap) {
+  DashboardSnapshot snapshot{.timelines = {record_timeline("n0", 0, 100)}};
+  snapshot.cluster.status = {.state = RunState::kRunning, .committed_step = {100}, .recomputed_step = Step{40}};
+  RunTotals& totals = snapshot.cluster.totals;
+  totals.step_count = 100;
+  totals.wall_time = 1099s;
+  totals.commit_gap_counts = {{1s, 99}, {1000s, 1}};
+  const Json data = build_dashboard_data(snapshot);
+  EXPECT_EQ(data["computed_step"], 40);
+  EXPECT_NEAR(data["forecast_steps_per_hour"].get<double>(), 3600, 360);
+}
+
 TEST(DashboardTest, KeepsThirtyDaysInBoundedMemoryWithoutLosingTime) {
   constexpr std::int64_t kSecondCount = 30 * 86400;
   const NodeTimeline timeline = record_timeline("n0", 0, kSecondCount);

@@ -43,6 +43,7 @@ FallbackPolicy::FallbackPolicy(const EngineContext& context, const TreePosition&
 
 void FallbackPolicy::on_view() {
   cancel_search();
+  has_open_request_ = false;
   const std::optional<Recomputation>& recomputation = context_.control.get_recovery_point().recomputation;
   plan_ = {.unreadable_steps = recomputation ? recomputation->unreadable_steps : std::vector<Step>()};
 }
@@ -86,6 +87,13 @@ void FallbackPolicy::on_recovery_complete() {
   });
 }
 
+void FallbackPolicy::on_durable_step(Step step) {
+  if (!loss_ || step <= loss_->first) return;
+  loss_.reset();
+  if (is_searching_) context_.control.report_pause(context_.messenger.get_epoch(), kFallbackPauseSource, {});
+  cancel_search();
+}
+
 std::string FallbackPolicy::describe_fallback() const {
   return fmt::format("After {:g} s, it computes the step again from an older one.",
                      to_seconds(timeouts_.recomputation_delay));
@@ -115,6 +123,8 @@ void FallbackPolicy::read_records(Step step, const std::shared_ptr<StepInventory
 }
 
 void FallbackPolicy::begin_search() {
+  if (has_open_request_) return delay_timer_.start(timeouts_.read_retry_interval);
+  plan_.commits.clear();
   is_searching_ = true;
   retention_ = parse_retention_state(context_.control.get_variables());
   archive_ = parse_archive_state(context_.control.get_variables());
@@ -177,8 +187,10 @@ void FallbackPolicy::add_planned_commit(Step step, Step previous_step) {
 }
 
 void FallbackPolicy::check_records(const CommitRecord& commit, CheckCallback callback, bool reads_records) {
+  has_open_request_ = true;
   inventory_request_.send_request(
       {commit.step, reads_records}, [=, this, callback = std::move(callback)](const StepInventory& inventory) {
+        has_open_request_ = false;
         if (!is_searching_) return;
         const bool is_complete = inventory.has_digest(commit.digest);
         // A corrupt chunk is part of every step in which it has not changed, and no listing shows it.

@@ -9,10 +9,10 @@
 
 namespace nudge {
 
-/// Once a recovery has lacked records for RecoveryTimeouts::recomputation_delay, the root walks back through the
-/// commits. It lists each step that should be stored, and logs a Rewind to the first complete one. It waits at a step
-/// that the archive fails to read. In each epoch of a recomputation it lists the last commit again, and returns to it
-/// if its records are back.
+/// Once a recovery or a writer has lacked records for RecoveryTimeouts::recomputation_delay, the root walks back
+/// through the commits. It lists each step that should be stored, and logs a Rewind to the first complete one. It waits
+/// at a step that the archive fails to read. In each epoch of a recomputation it lists the last commit again, and
+/// returns to it if its records are back.
 class FallbackPolicy {
  public:
   /// Passes this member's part of the records of a committed step. A new epoch may cancel the callback.
@@ -28,6 +28,8 @@ class FallbackPolicy {
   void report_loss(Step base_step, bool is_unreadable);
   /// On the root.
   void on_recovery_complete();
+  /// On the root, after the recovery: the run has stored `step`, so it no longer lacks the records of an earlier one.
+  void on_durable_step(Step step);
   /// The sentence that ends the reason of a pause for lost records.
   [[nodiscard]] std::string describe_fallback() const;
 
@@ -83,7 +85,8 @@ class FallbackPolicy {
   std::optional<std::pair<Step, TimePoint>> loss_;
   bool has_reported_loss_ = false;  ///< In this epoch.
   bool is_searching_ = false;
-  Recomputation plan_;  ///< Its commits are in descending order until it is proposed.
+  bool has_open_request_ = false;  ///< It may be of a canceled search.
+  Recomputation plan_;             ///< Its commits are in descending order until it is proposed.
   RetentionState retention_;
   ArchiveState archive_;
 };

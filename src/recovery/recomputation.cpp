@@ -82,7 +82,10 @@ std::string compare_with_commit(const CommitRecord& logged, const CommitRecord& 
   if (is_history_gap(logged))
     return find_step_mark(computed) == StepMark::kEnd ? describe_early_end(computed.step, logged.step + 1) : "";
   const std::string difference = describe_commit_difference(logged, computed);
-  return difference.empty() ? "" : format_difference_error(computed.step, difference);
+  if (difference.empty()) return {};
+  if (computed.step == logged.step) return format_difference_error(computed.step, difference);
+  return format_difference_error(
+      computed.step, fmt::format("{} (the next logged digest is that of step {})", difference, logged.step));
 }
 
 std::string compare_with_history(std::span<const CommitRecord> history, CommitRecord computed) {

@@ -35,10 +35,11 @@ void RecordSource::list_records(Step step, const RecordFilter& filter,
   const auto is_listed = [filter, view = context_.view](NodeId writer) {
     return !filter.excludes_member_writers || !view->find_rank(writer);
   };
-  const bool has_records = !filter.excludes_disk && std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
-    return is_listed(entry.first.writer) && select_step_batches(entry.second, step, {});
-  });
-  if (!filter.excludes_disk) last_listing_ = {step, is_listed};
+  const bool reads_disk = !filter.excludes_disk && !(filter.skips_failed_sources && store_.is_disk_stalled());
+  const bool has_records = reads_disk && std::ranges::any_of(store_.get_segments(), [&](const auto& entry) {
+                             return is_listed(entry.first.writer) && select_step_batches(entry.second, step, {});
+                           });
+  if (!filter.excludes_disk && !filter.skips_failed_sources) last_listing_ = {step, is_listed};
   if (!has_records) {
     context_.platform.clock.start_timer({}, [on_local_listing] { on_local_listing({}); });
     return;
@@ -120,6 +121,8 @@ void RecordSource::read_record(Step step, PatchId patch, const StepCatalog::Reco
       return search_members(std::move(record));
     archive_listing_.catalogs.at(patch)->read_record(patch, search_members);
   };
+  if (store_.is_disk_stalled())
+    return void(context_.platform.clock.start_timer({}, [=] { search_share(std::nullopt); }));
   open_local_catalog(step, [=](const CatalogPointer& catalog) { catalog->read_record(patch, search_share); });
 }
 

@@ -10,6 +10,7 @@
 #include "recovery/first_placement.h"
 #include "recovery/missing_patches.h"
 #include "recovery/recovery_plan.h"
+#include "storage/unreadable_chunks.h"
 
 namespace nudge {
 namespace {
@@ -49,7 +50,7 @@ RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& e
       fallback_(context, tree_, timeouts,
                 [this](Step step, auto callback) {
                   loader_.list_records(
-                      step, {.archive_share = RecordShare{tree_.rank, view_->get_size()}, .is_origin_optional = true},
+                      step, {.archive_share = RecordShare{tree_.rank, view_->get_size()}, .skips_failed_sources = true},
                       std::move(callback));
                 }),
       loader_(context, engine, dispatcher, initial_patches_, origin_source, fallback_, timeouts.read_retry_interval),
@@ -71,6 +72,9 @@ RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& e
   messenger.subscribe<RerunAcknowledgement>([this](NodeId, RerunAcknowledgement) { count_order(); });
   messenger.subscribe<UnreadableRecord>([this](NodeId, UnreadableRecord) {
     if (!is_complete_) fallback_.report_loss(base_step_, true);
+  });
+  messenger.subscribe<UnreadableChunks>([this](NodeId, const UnreadableChunks& message) {
+    if (is_complete_ && message.durable_step == last_commit_.step) fallback_.report_loss(last_commit_.step, true);
   });
   messenger.subscribe<RecoveryComplete>([this](NodeId, const RecoveryComplete&) { complete_recovery(); });
 }
@@ -118,6 +122,7 @@ void RecoveryCoordinator::on_view(const ViewPointer& view) {
 void RecoveryCoordinator::on_commit(const CommitRecord& commit) {
   NUDGE_CHECK(commit.step >= last_commit_.step);
   last_commit_ = commit;
+  if (is_complete_) fallback_.on_durable_step(commit.step);
   if (has_paused_run_ && !needs_tally_check()) check_tally();
 }
 

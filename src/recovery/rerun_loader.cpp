@@ -104,7 +104,7 @@ void RerunLoader::list_records(Step step, const RecordFilter& filter,
     try {
       *records = origin_source_->list_records(*origin, range);
     } catch (const Error&) {
-      if (!filter.is_origin_optional) throw;
+      if (!filter.skips_failed_sources) throw;
     }
   };
   dispatcher_.submit_job({list_origin, [records, callback = std::move(callback)] { callback(std::move(*records)); }});

@@ -6,6 +6,7 @@
 #include "simulator/checkers/expected_run.h"
 #include "simulator/intercepted_application.h"
 #include "simulator/simulated_cluster.h"
+#include "simulator/voter_disks.h"
 #include "stencil/application.h"
 
 namespace nudge {
@@ -244,6 +245,21 @@ TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves) {
   FatalTaskRun run("shuffle", 0, std::bind_front(&TaskSelector::is_selected, &selector), {.spares_owners = true});
   const std::size_t dead_count = run.count_dead_nodes();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 2U), "dead_count");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumOfVoters) {
+  std::size_t lost_quorum_count = 0;
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    std::set<PatchId> patches;
+    FatalTaskRun run(kDefaultPolicyName, seed, [&](const TaskContext& task) {
+      if (task.get_stage().step != kFatalStep) return false;
+      if (patches.size() < 4) patches.insert(task.get_stage().patch);
+      return patches.contains(task.get_stage().patch);
+    });
+    lost_quorum_count += lacks_voter_quorum(run.get_cluster().list_running_machines()) ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_quorum_count, 0U), "lost_quorum_count");
 }
 
 /// Expected to fail: see docs/known-issues.md.

@@ -138,6 +138,29 @@ TEST_F(RecomputationTest, ResumeDiscardsTheCheckpointsOfAWrongAttempt) {
   run_.reset();
 }
 
+TEST_F(RecomputationTest, WriterWithoutItsUnchangedChunksStartsIt) {
+  application_ = stencil::create_application(
+      stencil::parse_workload("mesh = {patches_per_node = 1, patch_cells = 4, fields = 1}\n"
+                              "cost = {min_ms = 50.0, max_ms = 60.0}\npayload = {patch_fraction = 1, size_kib = 128}"),
+      9);
+  options_.cluster.node.policy = "none";
+  // Records without their unchanged chunks are then under way at any time.
+  options_.cluster.simulator.profile.sync_latency = 100ms;
+  run_to_step({10});
+  for (Machine* machine : get_cluster().list_running_machines()) {
+    run_->record_data_loss(*machine);
+    for (auto& [name, file] : machine->get_volume().files) {
+      if (is_segment_name(name) && file.get_size_bytes() > 30000) file.corrupt_byte(30000);
+    }
+  }
+  // Its partners open new segments, without a recovery from records.
+  ControlPlane& control = SimulatedCluster::find_node(get_simulator().get_machine(8))->get_control();
+  control.request_drain(control.get_disk_id());
+  ASSERT_TRUE(wait_for_reason("unchanged chunks"));
+  EXPECT_EQ(wait_for_source_step(), Step{0});
+  EXPECT_TRUE(get_simulator().run_until([&] { return get_cluster().get_acknowledged_step() == Step{40}; }, 120s));
+}
+
 TEST_F(RecomputationTest, UnmountedArchiveIsNotEmpty) {
   options_.cluster.machine.has_archive = true;
   get_settings().keep_last = 1;

@@ -53,6 +53,8 @@ void RecordServer::serve_list(NodeId source, const ListRecords& request) {
 void RecordServer::serve_records(NodeId source, const ReadRecords& request) {
   // A recovery does not wait for clients.
   if (context_.find_member(source) == nullptr) return client_reads_.add_request(source, request);
+  // The searcher asks again if no other member has the record.
+  if (store_.is_disk_stalled()) return context_.messenger.send(source, RecordsReply{request.request_id});
   store_.open_catalog(request.step, [this, source, request](const CatalogPointer& catalog) {
     catalog->read_records(
         request.patches,
@@ -126,6 +128,7 @@ void RecordServer::search_subtrees(NodeId source, const FindRecord& request) {
     if (record) context_.messenger.send(request.searcher, RecordsReply{request.request_id, {}, {std::move(*record)}});
     count_tree_answer({request.searcher, request.request_id, record.has_value()});
   });
+  if (store_.is_disk_stalled()) return answer(std::nullopt);
   store_.open_catalog(request.step, [answer, patch = request.patch](const CatalogPointer& catalog) {
     catalog->read_record(patch, answer);
   });

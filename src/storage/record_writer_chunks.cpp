@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "storage/record_writer.h"
+#include "storage/unreadable_chunks.h"
 
 namespace nudge {
 namespace {
@@ -78,8 +79,9 @@ void RecordWriter::fetch_missing_chunks(RecordGroup& group, const ChunkMap& miss
     if (is_complete || !has_asked_all_segments) return send_flushed_groups();
     set_pause_reason(fmt::format(
         "{} unchanged chunks that records of step {} on {} refer to have no intact copy on a reachable disk. The run "
-        "continues when a node with a copy returns.",
+        "continues when a node with a copy returns, or after it has computed the step again.",
         expected_count - fetched_chunks_.size(), step, context_.find_member(context_.messenger.get_self())->name));
+    context_.messenger.send(context_.view->get_id(0), UnreadableChunks{context_.durable_step});
     schedule_progress_check();
   });
 }

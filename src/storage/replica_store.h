@@ -43,6 +43,7 @@ class ReplicaStore {
   [[nodiscard]] bool is_writable() const;
   /// Empty unless the disk is stalled or has failed. Its segments then count as no copies.
   [[nodiscard]] std::string get_disk_problem() const { return monitor_.get_problem(); }
+  [[nodiscard]] bool is_disk_stalled() const { return monitor_.is_stalled(); }
   /// Probes the disk. Calls back when it has answered, or is stalled.
   void update_disk_problem(const std::function<void()>& callback) const {
     monitor_.probe_disk([callback](const std::string& /*error*/) { callback(); });

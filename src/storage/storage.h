@@ -41,7 +41,8 @@ struct RecordFilter {
   bool excludes_member_writers = false;
   std::optional<RecordShare> archive_share;  ///< Nothing is listed from the archive without it.
   bool excludes_disk = false;
-  bool is_origin_optional = false;  ///< An unreadable source of --from then has no records, and does not fail the run.
+  /// For the search of an older step: a stalled disk and an unreadable source of --from have no records.
+  bool skips_failed_sources = false;
 };
 
 /// What some activations of one commit's steps have done.

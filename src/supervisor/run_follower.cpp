@@ -147,9 +147,11 @@ RunStatus RunFollower::follow_directories(const std::filesystem::path& directory
       status.state = RunState::kPaused;
   }
   if (has_ended(status.state)) return status;
-  if (stop_signal_count > 0) return {RunState::kFinished, "a signal ended the nodes", status.committed_step};
-  if (last_failure_.empty()) return {RunState::kFinished, "all nodes have exited", status.committed_step};
-  return {RunState::kFailed, "all nodes have ended. " + last_failure_, status.committed_step};
+  if (stop_signal_count == 0 && !last_failure_.empty())
+    return {RunState::kFailed, "all nodes have ended. " + last_failure_, status.committed_step};
+  status.state = RunState::kFinished;
+  status.reason = stop_signal_count > 0 ? "a signal ended the nodes" : "all nodes have exited";
+  return status;
 }
 
 void RunFollower::show_warnings() {

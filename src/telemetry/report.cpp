@@ -75,6 +75,15 @@ double compute_steps_per_hour(const RunTotals& totals) {
   return divide_or_zero(3600 * static_cast<double>(totals.step_count), to_seconds(totals.wall_time));
 }
 
+double forecast_steps_per_hour(const RunTotals& totals) {
+  constexpr int kMinOutageGapFactor = 10;
+  const double max_gap_s = kMinOutageGapFactor * to_seconds(find_percentile(totals.commit_gap_counts, 95));
+  double time_s = to_seconds(totals.wall_time);
+  for (const auto& [gap, count] : totals.commit_gap_counts)
+    time_s -= std::max(to_seconds(gap) - max_gap_s, 0.0) * static_cast<double>(count);
+  return time_s > 0 ? 3600 * static_cast<double>(totals.step_count) / time_s : compute_steps_per_hour(totals);
+}
+
 double compute_lost_fraction(const RunTotals& totals) {
   return totals.step_count == 0 ? 0 : 1 - compute_core_fraction(totals, totals.work.task_cpu_time);
 }

@@ -11,6 +11,8 @@ namespace nudge {
 using Json = nlohmann::ordered_json;
 
 [[nodiscard]] double compute_steps_per_hour(const RunTotals& totals);
+/// The same without the rare long gaps between commits, such as a pause or a recomputation.
+[[nodiscard]] double forecast_steps_per_hour(const RunTotals& totals);
 /// The share of all workers' time that is not in applied tasks. Zero before the first commit.
 [[nodiscard]] double compute_lost_fraction(const RunTotals& totals);
 

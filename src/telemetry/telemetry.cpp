@@ -1,6 +1,7 @@
 #include "telemetry/telemetry.h"
 
 #include <algorithm>
+#include "node/incident_log.h"
 
 namespace nudge {
 namespace {
@@ -94,7 +95,8 @@ std::optional<TelemetryHandover> Telemetry::create_handover() const {
 
 ViewPointer Telemetry::adopt_handover(const View& view) {
   std::optional<TelemetryHandover> handover = std::exchange(handover_, std::nullopt);
-  has_handed_over_totals_ = handover && handover->committed_step == view.get_base_step();
+  has_handed_over_totals_ = handover && handover->committed_step == view.get_base_step() &&
+                            handover->view->get_epoch() >= sources_.find_first_epoch(view);
   if (!has_handed_over_totals_) return nullptr;
   earlier_totals_ = std::move(handover->totals);
   accounted_time_ = handover->accounted_time;
@@ -284,7 +286,8 @@ std::vector<NodeId> Telemetry::list_tree_neighbors() const {
 Telemetry::Telemetry(const Platform& platform, Node& node)
     : Telemetry({platform, node.get_messenger(), [&node]() -> const NodeCounters& { return node.get_counters(); },
                  [&node] { return node.get_control().get_status(); },
-                 [&node] { return node.get_control().is_log_available(); }}) {
+                 [&node] { return node.get_control().is_log_available(); },
+                 [&node](const View& view) { return find_first_epoch(node.get_control().get_variables(), view); }}) {
   node.add_observer(*this);
 }
 

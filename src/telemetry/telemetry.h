@@ -21,6 +21,7 @@ struct TelemetrySources {
   std::function<const NodeCounters&()> get_counters;
   std::function<RunStatus()> get_status;
   std::function<bool()> is_log_available = [] { return true; };
+  std::function<Epoch(const View&)> find_first_epoch = [](const View&) { return Epoch{}; };  ///< Of the invocation.
 };
 
 /// What one incarnation leaves to the next of its process, for the case that all nodes restart, as in a recomputation.
@@ -48,7 +49,7 @@ class Telemetry final : public NodeObserver {
   [[nodiscard]] NodeTimeline get_timeline() const;
   /// Before the first view. Continues the timeline of this process's earlier incarnations.
   void set_timeline(std::shared_ptr<TimelineRecorder> timeline) { timeline_ = std::move(timeline); }
-  /// Before the first view. The totals continue those of `handover`, unless this node has missed a commit since.
+  /// Before the first view. The totals continue those of `handover`, unless this node has missed a commit or a resume.
   void set_handover(std::optional<TelemetryHandover> handover) { handover_ = std::move(handover); }
   /// Before the first view, returns the argument of set_handover. Nothing once the run has ended.
   [[nodiscard]] std::optional<TelemetryHandover> create_handover() const;

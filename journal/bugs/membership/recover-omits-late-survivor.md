@@ -10,7 +10,9 @@ of them". With a delay of 3 s, the run continued from the newest step.
 also in a forced restart, which has no quorum that would include the newest log. The mark holds only a generation, so
 the stale node does not know that `recover` has seen a later step in another directory.
 
-**Fix.** None yet: the bug is open. A forced restart could wait for all of `--nodes`, and the mark could hold the step
-that `recover` has printed.
+**Fix.** A forced restart waits for all of `--nodes`, and the reason of the pause says so. A step in the mark would
+cover only directories that one `recover` has seen, and survivors are usually on different hosts.
 
-**Test.** `test_recovery_waits_for_the_log_of_a_late_survivor`, which is expected to fail.
+**Cost.** A restart after `recover` with a `--nodes` that still counts the lost nodes no longer begins by itself.
+
+**Test.** `test_recovery_waits_for_the_log_of_a_late_survivor`.

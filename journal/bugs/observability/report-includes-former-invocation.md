@@ -10,6 +10,6 @@ node is killed and started again instead.
 that the handover's step is the base step of the first view, and not that the invocation is the same. These totals have the earliest
 `first_epoch`, so `receive_earlier_totals` spreads them to all nodes.
 
-**Open.** The handover needs to name its invocation.
+**Fix.** The log has the first epoch of the invocation, and a handover from an earlier epoch is dropped. That costs nothing.
 
-**Test.** `test_node_that_missed_a_stop_adds_no_steps_to_the_next_report`, expected to fail.
+**Test.** `test_node_that_missed_a_stop_adds_no_steps_to_the_next_report`.

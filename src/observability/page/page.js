@@ -58,7 +58,7 @@ function describeEnd() {
   if (["finished", "stopped", "failed"].includes(data.state)) {
     return ["Ended", data.end_date_s ? formatDate(data.end_date_s, "short") : "–"];
   }
-  const rate = data.report.steps_per_hour;
+  const rate = data.forecast_steps_per_hour;
   if (rate === 0 || !["running", "degraded"].includes(data.state)) return ["Expected end", "unknown"];
   const remainingSeconds = 3600 * (data.final_step - data.committed_step) / rate;
   return ["Expected end", formatDate(data.snapshot_date_s + remainingSeconds, "short")];

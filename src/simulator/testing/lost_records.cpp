@@ -52,7 +52,9 @@ class RecordLoss {
       wait_until([&] { return has_continued() || find_verified_step() >= step; }, "advance the recomputation");
     }
     simulator_.run_for(random_.draw_log_uniform(10us, 300ms));
+    wait_until([&] { return !is_any_node_restarting(); }, "restart its nodes");
     const std::vector<Machine*> machines = cluster_.list_running_machines();
+    if (random_.draw_boolean(0.4)) return inject_outage_or_command(machines);
     const double choice = random_.draw_fraction();
     if (choice < 0.45) {
       const Rank root_or_other = random_.draw_boolean(0.4) ? 0 : random_.draw_index(machines.size());
@@ -64,6 +66,47 @@ class RecordLoss {
     } else if (is_executing() && list_voter_machines(machines).size() == 5) {
       lose_replica_set();
     }
+  }
+
+  void inject_outage_or_command(const std::vector<Machine*>& machines) {
+    Machine& machine = *random_.draw_element(machines);
+    const std::uint64_t kind = random_.draw_index(5);
+    simulator_.log(LogLevel::kWarning, simulator_.get_time(), "fault",
+                   fmt::format("outage or command {}, on {}", kind, machine.get_name()));
+    if (kind == 0) return drain_machine(machine);
+    if (kind == 1) return stop_and_resume(machine);
+    std::function<void()> end_fault;
+    if (kind == 2) {
+      end_fault = degrade_machine(simulator_, machine, draw_degradation(random_));
+    } else if (kind == 3) {
+      const auto set_mount_states = [machines](MountState state) {
+        for (Machine* other : machines) other->set_mount_state(state);
+      };
+      set_mount_states(MountState::kUnmounted);
+      end_fault = std::bind_front(set_mount_states, MountState::kMounted);
+    } else {
+      const std::vector kinds{OutageKind::kSilence, OutageKind::kFreeze, OutageKind::kNoNewLinks, OutageKind::kDeadLink,
+                              OutageKind::kDeadPaths};
+      end_fault = begin_outage(simulator_, random_.draw_element(kinds), {machine.get_index()}, random_);
+    }
+    simulator_.run_for(random_.draw_log_uniform(100ms, 20s));
+    end_fault();
+  }
+
+  void drain_machine(Machine& machine) {
+    if (!is_executing() || cluster_.get_newest_view()->get_size() <= kMinSurvivorCount) return;
+    ControlPlane& control = SimulatedCluster::find_node(machine)->get_control();
+    control.request_drain(control.get_disk_id());
+    // A restart of the node forgets the request.
+    simulator_.run_until([&] { return machine.get_exit_status().has_value(); }, 60s);
+    if (machine.get_exit_status()) lost_machines_.push_back(&machine);
+  }
+
+  void stop_and_resume(Machine& machine) {
+    SimulatedCluster::find_node(machine)->get_control().request_stop("stop");
+    simulator_.run_for(random_.draw_log_uniform(1ms, 10s));
+    wait_until([&] { return !is_any_node_restarting(); }, "restart its nodes");
+    restart_machines(cluster_.list_running_machines());
   }
 
   void restart_machines(const std::vector<Machine*>& machines) {
@@ -117,6 +160,9 @@ class RecordLoss {
   }
   [[nodiscard]] Step find_verified_step() const {
     return cluster_.list_running_machines().empty() ? Step{} : get_first_control().get_recovery_point().checkpoint.step;
+  }
+  [[nodiscard]] bool is_any_node_restarting() const {
+    return cluster_.list_running_machines().size() + lost_machines_.size() < simulator_.get_machine_count();
   }
   [[nodiscard]] bool is_executing() const {
     return !cluster_.list_running_machines().empty() && get_first_control().get_status().state == RunState::kRunning;
