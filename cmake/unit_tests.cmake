@@ -119,3 +119,5 @@ target_link_libraries(results_application PRIVATE nudge)
 
 add_executable(resizing_application tests/resizing_application.cpp)
 target_link_libraries(resizing_application PRIVATE nudge)
+add_executable(sliced_application tests/sliced_application.cpp)
+target_link_libraries(sliced_application PRIVATE nudge)

@@ -1,0 +1,18 @@
+# Each audit of a parallel task copies the whole block
+
+**Found by** a model tester, by reading the [change to the audits](audit-coverage.md), which made it worse.
+
+**Symptom.** Each of 3 nodes of 4 workers has one block of 32 MiB, which 512 tasks update in ranges of 64 KiB. The machine was heavily loaded.
+
+| `--audit-fraction` | before the change | after it |
+|---|---|---|
+| 0 | 60 MiB per node, 5 steps in 4 s | 65 MiB, 2 s |
+| 0.05 | 500 MiB, 4 s | 900 MiB, 14 s |
+| 1 | 600 MiB, 7 s, with few audits | 2,000 MiB, no step in 45 s |
+
+**Cause.** `encode_task_snapshot` copies each declared block whole, and the audit decodes it on two nodes. A worker starts up to 32 tasks at once, and makes all their copies under the node lock.
+`encode_for_tasks` too sends a written block whole, which explains the excess before the change.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `test_memory_bound_holds_with_audits_of_small_ranges`, which is expected to fail.

@@ -1,0 +1,30 @@
+"""Audits of tasks that start while other tasks of their patch run."""
+
+import json
+
+import pytest
+
+from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, read_peak_memory_bytes, run_program
+
+MIB = 1 << 20
+
+
+@pytest.mark.xfail(reason="the snapshot omits a block of which the task declares an empty range", strict=False)
+def test_task_with_an_empty_range_passes_its_audit(tmp_path):
+    workload = ["--steps", 50, "--set", "element_count=5", "--set", "task_count=8"]
+    output = run_program("sliced_application", "run", *workload, "--nodes", 3, "--workers", 4, "--audit-fraction", 1,
+                         "--data-dir", tmp_path).stdout
+    assert output == run_program("sliced_application", "reference", *workload).stdout
+
+
+@pytest.mark.xfail(reason="the snapshot of each task has the whole block", strict=False)
+def test_memory_bound_holds_with_audits_of_small_ranges(processes, data_directory):
+    block_bytes = 8 * MIB
+    worker_count = 4
+    run = processes.start_process(BINARY_DIRECTORY / "sliced_application", "run", "--steps", ENDLESS_STEP_COUNT,
+                                  "--set", f"element_count={block_bytes // 8}", "--set", "task_count=128", "--nodes", 3,
+                                  "--workers", worker_count, "--audit-fraction", 1, "--keep-last", 1, "--data-dir",
+                                  data_directory)
+    run.wait_for_lines(2)
+    nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
+    assert max(read_peak_memory_bytes(node["pid"]) for node in nodes) < 5 * block_bytes + 100 * MIB
