@@ -14,8 +14,7 @@ def mark_expected_failure(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
 
 
-@pytest.mark.parametrize("name", ["campaign", mark_expected_failure(
-    "archive", "the archive in a backup is ignored while the original's exists under another name")])
+@pytest.mark.parametrize("name", ["campaign", "archive"])
 def test_backup_is_read_with_the_archive_that_it_contains(data_directory, tmp_path, name):
     archive = tmp_path / "campaign"
     run_to_step(data_directory, 20, "--archive", archive, "--keep-last", 1, "--keep-every", 5)
@@ -28,8 +27,7 @@ def test_backup_is_read_with_the_archive_that_it_contains(data_directory, tmp_pa
     assert "step 10" in run_nudge("verify", "--data-dir", backup, expected_code=1).stderr
 
 
-@pytest.mark.parametrize("is_pruned", [False, mark_expected_failure(
-    True, "the mark of a step of release 0.2 is read only while the step's directory exists")])
+@pytest.mark.parametrize("is_pruned", [False, True])
 def test_lost_output_of_an_earlier_release_is_reported(tmp_path, is_pruned):
     """Two jobs of `blob`, release 0.2, have ended at the steps 7 and 12, and have kept the steps 5 and 10."""
     with tarfile.open(STORED_RUN_DIRECTORY / "marked-steps-of-two-jobs.tar.xz") as tar_file:

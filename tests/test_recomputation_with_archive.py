@@ -39,8 +39,7 @@ def test_resume_on_an_empty_mount_point_does_not_compute_from_step_0(processes, 
     assert "again from step 0" not in (data_directory / "n00" / "stderr.log").read_text()
 
 
-@pytest.mark.parametrize("has_recomputed", [False, mark_expected_failure(
-    True, "a recomputation takes back the release of later steps, and nothing restores it if the copies return")])
+@pytest.mark.parametrize("has_recomputed", [False, True])
 def test_abandoned_recomputation_leaves_the_steps_of_a_former_archive_released(start_cluster, data_directory, tmp_path,
                                                                                has_recomputed):
     run_to_step(data_directory, 62, "--archive", tmp_path / "former", "--keep-last", 1, "--keep-every", 60)
@@ -58,4 +57,4 @@ def test_abandoned_recomputation_leaves_the_steps_of_a_former_archive_released(s
             path.write_bytes(content)
     start_cluster(3, *options).run.wait_for_lines(10)
     wait_until(lambda: "60 nodes" not in run_nudge("list-steps", "--data-dir", data_directory).stdout.splitlines(),
-               "step 60, which no node has, is not listed as saved on the nodes", SEARCH_TIMEOUT_S)
+               "step 60, which no node has, is not listed as saved on the nodes")

@@ -293,6 +293,7 @@ void Archiver::fail_job(const ArchiveError& error) {
   const bool lacks_records = error.kind == ArchiveError::Kind::kMissingRecords;
   const Duration min_retry_time = lacks_records ? timeouts_.missing_records_retry_time : timeouts_.min_final_retry_time;
   bool is_final = progress_.end_time && now >= *progress_.end_time + min_retry_time;
+  if (lacks_records && restore_release(progress_.current_step)) return finish_job();
   if (lacks_records) {
     progress_.incomplete_steps[progress_.current_step] = error.message;
     progress_.unchecked_steps.erase(progress_.current_step);

@@ -98,6 +98,8 @@ class Archiver {
   [[nodiscard]] Step select_unchecked_step() const;
   /// Takes back the release of the steps that a recomputation stores again, because the archive has failed as a source.
   void revoke_recomputed_releases();
+  /// For a `step` whose records the nodes lack. If its recomputation was abandoned, releases it again and returns true.
+  [[nodiscard]] bool restore_release(Step step);
   /// Schedules a check of each step that is exempt from its release.
   void check_unreleased_steps();
   [[nodiscard]] bool is_released(Step step) const;

@@ -1,10 +1,21 @@
 // The methods of Archiver that keep steps on the nodes, and release them.
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "archive/archiver.h"
 #include "consensus/stored_settings.h"
 
 namespace nudge {
+namespace {
+
+/// Those of the unreleased steps that had been released before a recomputation, and maybe further steps.
+using RevokedSteps = std::set<std::uint64_t>;
+constexpr Variable<RevokedSteps> kRevokedStepsVariable{
+    "storage/revoked_steps",
+    {[](const RevokedSteps& steps) { return nlohmann::json(steps).dump(); },
+     [](const std::string& text) { return nlohmann::json::parse(text).get<RevokedSteps>(); }}};
+
+}  // namespace
 
 bool Archiver::is_kept(Step step) const {
   const RetentionState& retention = context_.retention.get_target_state();
@@ -105,11 +116,33 @@ void Archiver::release_step(Step step) {
 }
 
 void Archiver::revoke_recomputed_releases() {
+  RevokedSteps revoked_steps = kRevokedStepsVariable.get_value(context_.control.get_variables());
+  std::erase_if(revoked_steps, [this](std::uint64_t value) { return !progress_.unreleased_steps.contains(value); });
   for (Step step = context_.durable_step; (step = state_.kept_steps.find_successor(step)) != Step{};) {
-    if (!context_.retention.get_target_state().is_pruned(step)) progress_.unreleased_steps.insert(step.value);
+    if (context_.retention.get_target_state().is_pruned(step)) continue;
+    if (progress_.unreleased_steps.insert(step.value).second) revoked_steps.insert(step.value);
   }
+  if (!revoked_steps.empty())
+    context_.control.submit_variable(kRevokedStepsVariable.create_command(revoked_steps, context_.view->get_epoch()));
   // The entry precedes the epoch's first checkpoint, after which the nodes would delete such a step.
   on_retention_change_();
+}
+
+bool Archiver::restore_release(Step step) {
+  // During a recovery or a pause, the nodes that have stored the step again may be about to return.
+  const bool are_members_settled =
+      context_.has_run_ended() || context_.control.get_status().state == RunState::kRunning;
+  if (context_.is_recomputing() || !are_members_settled ||
+      !kRevokedStepsVariable.get_value(context_.control.get_variables()).contains(step.value) ||
+      progress_.unreleased_steps.erase(step.value) == 0) {
+    return false;
+  }
+  progress_.unchecked_steps.erase(step);
+  progress_.incomplete_steps.erase(step);
+  progress_.lost_steps.insert(step);
+  state_.lost_steps = StepSet(progress_.lost_steps);
+  on_retention_change_();
+  return true;
 }
 
 void Archiver::check_unreleased_steps() {

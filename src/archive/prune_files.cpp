@@ -82,9 +82,23 @@ Step find_last_applied_step(Disk& archive, const PruneRule& rule, const StepSet&
   return rule.last_step;
 }
 
+/// From all intact manifests, so that it includes the steps that are lost.
+std::vector<Step> list_committed_marks(Disk& archive) {
+  std::set<Step> steps;
+  for (const Step step : list_archived_steps(archive)) {
+    const ArchiveManifest manifest = read_manifest_if_intact(archive, step).value_or(ArchiveManifest{});
+    for (const CommitRecord& commit : manifest.commits) {
+      if (find_step_mark(commit) != StepMark::kNone) steps.insert(commit.step);
+    }
+  }
+  return {steps.begin(), steps.end()};
+}
+
 /// Unless `is_applied` to `archive` for certain, `rule` is added only as far as the files show that.
 void add_archive_rule(Disk& archive, PruneRule rule, bool is_applied, Variables& variables) {
-  if (rule.keeps_marked_steps) add_archived_marks(archive, rule, variables);
+  // Such a rule implies a mark, so the manifests are from an earlier version, whose variables have none.
+  if (rule.keeps_marked_steps && parse_marked_steps(variables).is_empty())
+    add_marked_steps(list_committed_marks(archive), variables);
   if (!is_applied) rule.last_step = find_last_applied_step(archive, rule, parse_marked_steps(variables));
   if (rule.last_step > Step{}) variables.insert(format_prune_variable(rule));
 }

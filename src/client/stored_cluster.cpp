@@ -13,6 +13,7 @@
 #include "client/protocol.h"
 #include "consensus/directory_key.h"
 #include "consensus/disk_label.h"
+#include "consensus/marked_steps.h"
 #include "consensus/prune_marks.h"
 #include "consensus/stored_settings.h"
 #include "platform/linux_disk.h"
@@ -109,6 +110,8 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   // The manifest of a pruned step stays for its digests.
   archive_retention_ = parse_retention_state(variables);
   restored_steps_ = list_restored_steps(*archive_, archive_retention_);
+  // The log of an earlier version lacks the marks of former jobs.
+  add_marked_steps(archive_retention_.marked_steps.list_steps(), run_->variables);
   add_prune_variables(*archive_, run_->variables);
   if (!needed_step)
     add_unknown_consumers(read_consumer_positions(*archive_, run_->identity, archived_step), run_->variables);

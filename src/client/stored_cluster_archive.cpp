@@ -5,6 +5,7 @@
 #include "archive/archive_format.h"
 #include "archive/prune_files.h"
 #include "client/stored_cluster.h"
+#include "consensus/directory_stamp.h"
 
 namespace nudge {
 namespace {
@@ -24,12 +25,20 @@ void StoredCluster::select_archive(std::vector<ArchiveCandidate> candidates) {
   const auto is_stored = [&](const ArchiveCandidate& candidate) {
     return candidate.directory.filename() == stored_path.filename();
   };
-  std::error_code error;
-  const bool has_stored_archive = std::ranges::any_of(candidates, is_stored) ||
-                                  (!stored_path.empty() && exists(stored_path / kArchiveIdentityName, error));
+  const bool has_stored_candidate = std::ranges::any_of(candidates, is_stored);
+  const auto is_copied = [](Disk* disk) {
+    return read_log_provenance(*disk, read_stored_log(*disk)) == Provenance::kCopied;
+  };
+  // A backup may contain its archive under any name, and must not depend on the original's.
+  const auto is_superseded = [&](const ArchiveCandidate& candidate) {
+    std::error_code error;
+    return candidate.steps.back() < logged_archive_state_.stored_step && !stored_path.empty() &&
+           exists(stored_path / kArchiveIdentityName, error) && !equivalent(stored_path, candidate.directory, error) &&
+           std::ranges::none_of(node_disks_, is_copied);
+  };
   std::erase_if(candidates, [&](const ArchiveCandidate& candidate) {
     if (has_given_archive) return !is_given(candidate);
-    return has_stored_archive && !is_stored(candidate) && !equivalent(stored_path, candidate.directory, error);
+    return !is_stored(candidate) && (has_stored_candidate || is_superseded(candidate));
   });
   if (candidates.empty()) return;
   if (candidates.size() > 1)

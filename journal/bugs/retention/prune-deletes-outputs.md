@@ -8,6 +8,9 @@
 
 **Fix.** A rule spares the marked steps unless `--delete-outputs` is given. See [kept steps](../../kept-steps.md).
 
+A model tester found that a lost output then counted as pruned in an archive of release 0.2, whose marks I had read only from existing steps. Its readers now
+take them from all manifests (`test_lost_output_of_an_earlier_release_is_reported`).
+
 **Tests.** `test_prune_deletes_outputs_on_the_nodes_only_on_request`, `test_prune_keeps_the_archived_outputs_of_all_jobs`, `fault_campaign
 --kept-steps`.
 
