@@ -6,7 +6,6 @@ import subprocess
 import pytest
 
 from cluster_harness import SMALL_WORKLOAD, run_nudge, wait_until
-from test_backup_with_archive import mark_expected_failure
 from test_settings import run_to_step
 
 # Over twice the interval at which the search for a complete step is repeated.
@@ -21,8 +20,7 @@ def remove_segments(directory):
     return segments
 
 
-@pytest.mark.parametrize("is_mounted", [True, mark_expected_failure(
-    False, "the resume writes run.identity to the empty mount point, which the search then takes for the archive")])
+@pytest.mark.parametrize("is_mounted", [True, False])
 def test_resume_on_an_empty_mount_point_does_not_compute_from_step_0(processes, data_directory, tmp_path, is_mounted):
     archive = tmp_path / "archive"
     run_to_step(data_directory, 12, "--archive", archive, "--keep-last", 1, "--keep-every", 5)

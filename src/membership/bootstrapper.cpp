@@ -127,8 +127,10 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   }
   update_growth_time(joiners);
   // All members may be restarting, as after a Rewind. A missing quorum is then no reason for `nudge recover`.
-  if (options_.has_been_member && former.empty() && !has_quorum_ && now < founding_time_ + get_startup_timeout())
-    return announce_formation("waiting for the other nodes after a restart");
+  if (options_.has_been_member && former.empty() && !has_quorum_ && now < founding_time_ + get_startup_timeout()) {
+    const std::optional<LatestLog> stored = find_latest_log(joiners);
+    if (!stored || !stored->log.has_outcome) return announce_formation("waiting for the other nodes after a restart");
+  }
   if (joiners.size() < kMinNodeCount) return announce_pause(describe_shortage(joiners, former));
   const JoinRequest* self = joiners_.find_joiner(messenger_.get_self());
   const bool has_been_member = !former.empty() || (self != nullptr && self->member_epoch != Epoch{});

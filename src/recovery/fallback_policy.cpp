@@ -128,6 +128,8 @@ void FallbackPolicy::begin_search() {
   is_searching_ = true;
   retention_ = parse_retention_state(context_.control.get_variables());
   archive_ = parse_archive_state(context_.control.get_variables());
+  // The audit may have seen an empty mount point, or the steps may have been restored since.
+  archive_.lost_steps = {};
   const Step target_step = context_.control.get_status().committed_step;
   // The pause for an origin names its remedy.
   if (target_step == retention_.origin_step) return;
@@ -146,7 +148,7 @@ void FallbackPolicy::try_source(const CommitRecord& commit) {
       return continue_before(commit);
     pause_and_retry(
         fmt::format("records of step {} are missing, and the run needs the archived step {}: {}. It continues "
-                    "when the archive is readable. If that file is lost for good, delete it.",
+                    "when the archive is readable. If that step is lost for good, delete the named file.",
                     loss_->first, commit.step, read_error),
         [this, commit] { try_source(commit); });
   });

@@ -172,10 +172,17 @@ void RecordSource::read_archive_manifest(Step step, const std::function<void(Arc
       context_.log(LogLevel::kWarning, "{}", manifest_error.what());
     }
     if (error != std::errc::no_such_file_or_directory) return callback(std::move(manifest));
-    // Every file is absent from a directory that is not mounted.
-    read_archive(step, kArchiveIdentityName, 0, 1, [this, callback](std::error_code identity_error, const Buffer&) {
+    // Every file is absent from a directory that is not mounted. An invocation that has begun there has claimed it.
+    const auto join = create_join(2, [callback] { callback({}); });
+    read_archive(step, kArchiveIdentityName, 0, 1, [this, join](std::error_code identity_error, const Buffer&) {
       if (identity_error) archive_read_error_ = describe_archive_read_error(kArchiveIdentityName, identity_error);
-      callback({});
+      join();
+    });
+    read_archive(step, kUnconfirmedArchiveName, 0, 1, [this, join](std::error_code marker_error, const Buffer&) {
+      if (!marker_error)
+        archive_read_error_ =
+            fmt::format("the archive has the file {}, so it may be an empty mount point", kUnconfirmedArchiveName);
+      join();
     });
   });
 }

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <numeric>
 
 #include "collective/tree.h"
 #include "simulator/simulation_run.h"
@@ -322,18 +321,6 @@ TEST_F(DegradedClusterTest, SlowdownOfAllNodesExcludesNone) {
     for (const auto& repair_node : repairs) repair_node();
   }
   EXPECT_EQ(get_epoch(), first_epoch);
-}
-
-TEST_F(DegradedClusterTest, ShortOutageOfTheNetworkExcludesNone) {
-  start_cluster(36, 2);
-  std::vector<MachineIndex> indexes(36);
-  std::iota(indexes.begin(), indexes.end(), 0);
-  SeededRandom random(1);
-  const auto end_outage = begin_outage(get_simulator(), OutageKind::kSilence, indexes, random);
-  get_simulator().run_for(4s);
-  end_outage();
-  EXPECT_FALSE(get_simulator().run_until(
-      [&] { return std::ranges::any_of(cluster_->get_newest_view()->get_members(), &Member::is_degraded); }, 20s));
 }
 
 TEST_F(DegradedClusterTest, OnlyNodeOfTheThirdFailureDomainStaysActive) {

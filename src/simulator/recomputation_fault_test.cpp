@@ -56,8 +56,8 @@ TEST_F(RecomputationTest, LossesMakeOnlyTheNextStepsSuspect) {
   get_settings() = {.final_step = {200}, .keep_last = 1};
   lose_records({150});
   ASSERT_EQ(wait_for_source_step(), Step{0});
-  // The second node inherits patches of the first.
-  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+  // Some patch loses two owners.
+  for (int loss_count = 0; loss_count < 5; ++loss_count) {
     get_cluster().list_running_machines().back()->kill();
     ASSERT_TRUE(wait_for_checkpoint(get_checkpoint_step() + 5));
   }
@@ -154,8 +154,9 @@ TEST_F(RecomputationTest, WriterWithoutItsUnchangedChunksStartsIt) {
     }
   }
   // Its partners open new segments, without a recovery from records.
-  ControlPlane& control = SimulatedCluster::find_node(get_simulator().get_machine(8))->get_control();
-  control.request_drain(control.get_disk_id());
+  Node& node = *SimulatedCluster::find_node(get_simulator().get_machine(8));
+  node.get_control().request_slow_resources(node.get_messenger().get_epoch(),
+                                            {{node.get_messenger().get_self(), Resource::kDisk}});
   ASSERT_TRUE(wait_for_reason("unchanged chunks"));
   EXPECT_EQ(wait_for_source_step(), Step{0});
   EXPECT_TRUE(get_simulator().run_until([&] { return get_cluster().get_acknowledged_step() == Step{40}; }, 120s));
@@ -170,6 +171,10 @@ TEST_F(RecomputationTest, UnmountedArchiveIsNotEmpty) {
   ASSERT_TRUE(wait_for_reason("After 60 s, it computes the step again"));
   const std::vector<Machine*> machines = get_cluster().list_running_machines();
   for (Machine* machine : machines) machine->set_mount_state(MountState::kUnmounted);
+  get_simulator().run_for(200s);
+  EXPECT_THAT(get_status().reason, HasSubstr("needs the archived step"));
+  // This claims the mount point.
+  resume_run();
   get_simulator().run_for(200s);
   EXPECT_THAT(get_status().reason, HasSubstr("needs the archived step"));
   for (Machine* machine : machines) machine->set_mount_state(MountState::kMounted);

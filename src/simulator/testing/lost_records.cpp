@@ -89,7 +89,8 @@ class RecordLoss {
                               OutageKind::kDeadPaths};
       end_fault = begin_outage(simulator_, random_.draw_element(kinds), {machine.get_index()}, random_);
     }
-    simulator_.run_for(random_.draw_log_uniform(100ms, 20s));
+    // The end of a run needs its archive.
+    simulator_.run_until([&] { return has_continued(); }, random_.draw_log_uniform(100ms, 20s));
     end_fault();
   }
 
