@@ -8,7 +8,6 @@ import pytest
 from cluster_harness import EXIT_RESUMABLE, SMALL_WORKLOAD, run_nudge
 
 
-@pytest.mark.xfail(reason="only the names of the manifests are compared", strict=False)
 @pytest.mark.parametrize("damage", ["missing_parts", "truncated_manifest"])
 def test_damaged_archived_step_is_named_and_written_again(damage, data_directory, tmp_path):
     archive = tmp_path / "archive"

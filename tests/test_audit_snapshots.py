@@ -9,7 +9,6 @@ from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, read_peak_memo
 MIB = 1 << 20
 
 
-@pytest.mark.xfail(reason="the snapshot omits a block of which the task declares an empty range", strict=False)
 def test_task_with_an_empty_range_passes_its_audit(tmp_path):
     workload = ["--steps", 50, "--set", "element_count=5", "--set", "task_count=8"]
     output = run_program("sliced_application", "run", *workload, "--nodes", 3, "--workers", 4, "--audit-fraction", 1,
@@ -17,7 +16,8 @@ def test_task_with_an_empty_range_passes_its_audit(tmp_path):
     assert output == run_program("sliced_application", "reference", *workload).stdout
 
 
-@pytest.mark.xfail(reason="the snapshot of each task has the whole block", strict=False)
+@pytest.mark.memory_bound
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each running audit has two copies of the block")
 def test_memory_bound_holds_with_audits_of_small_ranges(processes, data_directory):
     block_bytes = 8 * MIB
     worker_count = 4

@@ -20,6 +20,9 @@ namespace nudge {
 /// Returns false to end the enumeration.
 using CommitConsumer = std::function<bool(const CommitRecord&)>;
 
+/// Bounds the load on the file server of a query that every host of a job may make.
+inline constexpr std::size_t kMaxStatusPartCount = 64;
+
 struct AbsentStep {
   Step step;
   bool is_on_nodes = false;
@@ -86,8 +89,8 @@ class StoredCluster {
   /// The kept steps that have no manifest in the archive, in ascending order.
   [[nodiscard]] std::vector<AbsentStep> list_absent_steps() const;
   /// The absent steps, and those whose manifest is corrupt, or of whose first `max_part_count` parts one is missing or
-  /// truncated. Reads no part.
-  [[nodiscard]] std::set<Step> list_unarchived_steps(std::size_t max_part_count) const;
+  /// truncated. Reads no part. With `needs_node_copies`, only among the steps that are saved on the nodes.
+  [[nodiscard]] std::set<Step> list_unarchived_steps(std::size_t max_part_count, bool needs_node_copies = false) const;
   /// Names the unarchived steps.
   [[nodiscard]] std::vector<std::string> list_archive_warnings() const;
   [[nodiscard]] std::vector<std::string> list_corrupt_control_files() const;

@@ -8,12 +8,6 @@
 #include "consensus/directory_stamp.h"
 
 namespace nudge {
-namespace {
-
-/// Bounds the load of a status on the file server.
-constexpr std::size_t kMaxStatusPartCount = 64;
-
-}  // namespace
 
 void StoredCluster::select_archive(std::vector<ArchiveCandidate> candidates) {
   const auto is_given = [this](const ArchiveCandidate& candidate) {
@@ -115,9 +109,11 @@ std::vector<AbsentStep> StoredCluster::list_absent_steps() const {
   return absent_steps;
 }
 
-std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count) const {
+std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count, bool needs_node_copies) const {
   std::set<Step> steps;
-  for (const AbsentStep& absent : list_absent_steps()) steps.insert(absent.step);
+  for (const AbsentStep& absent : list_absent_steps()) {
+    if (absent.is_on_nodes || !needs_node_copies) steps.insert(absent.step);
+  }
   const auto is_complete = [this](const ArchivePart& part) {
     const std::filesystem::path path = archive_directory_ / part.file_name;
     std::error_code error;
@@ -126,7 +122,7 @@ std::set<Step> StoredCluster::list_unarchived_steps(std::size_t max_part_count) 
     return !error && size_bytes >= part.get_size_bytes();
   };
   for (const Step step : archived_steps_) {
-    if (!is_archived(step)) continue;
+    if (!is_archived(step) || (needs_node_copies && !is_saved_on_nodes(step))) continue;
     const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(*archive_, step);
     if (!manifest || !std::ranges::all_of(manifest->parts | std::views::take(max_part_count), is_complete))
       steps.insert(step);

@@ -72,9 +72,9 @@ class PatchExecution {
   void prepare_writes();
   /// Encodes the execution with only the inputs of the ready `tasks`. No task may be running.
   [[nodiscard]] BufferChain encode_for_tasks(std::span<const TaskIndex> tasks);
-  /// The same for one task that is ready or has started, while others run and inputs arrive. It copies the blocks that
-  /// the task accesses, in which the bytes that other tasks write may be torn.
-  [[nodiscard]] BufferChain encode_task_snapshot(TaskIndex task) const;
+  /// The same for one task that is ready or has started, while others run and inputs arrive. It copies the ranges that
+  /// the task declares, or their whole blocks, in which the bytes that other tasks write may be torn.
+  [[nodiscard]] BufferChain encode_task_snapshot(TaskIndex task, bool copies_whole_blocks) const;
   /// Returns nothing if another stage follows.
   [[nodiscard]] std::optional<StepEnd> finish_stage(const Application& application);
   /// After finish_stage has returned `step_end`. `token` is the patch's at the start of the step.

@@ -139,7 +139,7 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
   return encoded;
 }
 
-BufferChain PatchExecution::encode_task_snapshot(TaskIndex task) const {
+BufferChain PatchExecution::encode_task_snapshot(TaskIndex task, bool copies_whole_blocks) const {
   PatchExecution copy(PatchState(state_.get_id(), state_.get_token()));
   copy.state_.set_descriptor(state_.get_descriptor());
   copy.step_ = step_;
@@ -154,10 +154,10 @@ BufferChain PatchExecution::encode_task_snapshot(TaskIndex task) const {
   copy_inputs(messages_, graph_.get_tasks()[task].receives, copy.messages_);
   copy_inputs(reductions_, graph_.get_tasks()[task].awaits, copy.reductions_);
 
-  // Another task may resize any block of which this one accesses no byte.
+  // Nothing orders an empty range at offset 0 against a task that resizes the block.
   std::bitset<kMaxBlockCount> is_copied;
   for (const StageGraph::Access& access : graph_.get_accesses(task))
-    is_copied[access.block] = is_copied[access.block] || access.range.size > 0;
+    is_copied[access.block] = is_copied[access.block] || get_range_end(access.range) > 0;
   is_copied &= ~find_omitted_blocks(*this, {&task, 1});
   for (std::size_t index = 0; index < is_scratch_allocated_.size(); ++index) {
     const BlockId block = graph_.get_scratch_blocks()[index].block;
@@ -165,11 +165,13 @@ BufferChain PatchExecution::encode_task_snapshot(TaskIndex task) const {
     is_copied[block] = is_copied[block] && is_allocated.load(std::memory_order_acquire) != 0;
     copy.is_scratch_allocated_.push_back(is_copied[block] ? 1 : 0);
   }
-  for (BlockId block = 0; block < state_.get_block_count(); ++block) {
-    if (!is_copied[block]) continue;
-    const ConstBytes bytes = state_.get_block_bytes(block);
-    std::copy_n(bytes.data(), bytes.size(),
-                copy.state_.resize_block(block, bytes.size(), state_.get_lifetime(block)).data());
+  for (const StageGraph::Access& access : graph_.get_accesses(task)) {
+    if (!is_copied[access.block]) continue;
+    const ConstBytes bytes = state_.get_block_bytes(access.block);
+    const ByteRange range = clamp_range(copies_whole_blocks ? ByteRange{} : access.range, bytes.size());
+    copy.block_pieces_.push_back(
+        {access.block, bytes.size(), range.offset, Buffer::copy_from(bytes.subspan(range.offset, range.size))});
+    if (range.size == bytes.size()) is_copied[access.block] = false;
   }
   return encode(copy);
 }

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "graph/task_replay.h"
+
 namespace nudge {
 namespace {
 
@@ -69,6 +71,17 @@ TEST(TaskTransfer, CarriesOnlyTheSharesOfTheLentTasks) {
   std::vector<std::uint64_t> expected(words.size());
   for (std::size_t index = 0; index < Split::kTaskCount * Split::kShareWords; index += 2) expected[index] = index + 1;
   EXPECT_TRUE(std::ranges::equal(words, expected));
+}
+
+TEST(TaskTransfer, SnapshotHasOnlyTheRangesOfItsTask) {
+  const SplitApplication application;
+  PatchExecution owner(PatchState::create_initial(application, 0));
+  owner.begin_step({1});
+  owner.begin_stage(application);
+  const BufferChain snapshot = owner.encode_task_snapshot(3, /*copies_whole_blocks=*/false);
+  EXPECT_LT(get_size_bytes(snapshot), SplitApplication::kShareBytes + 1024);
+  EXPECT_EQ(replay_task(application, snapshot, 3, std::byte{1}),
+            replay_task(application, encode(owner), 3, std::byte{2}));
 }
 
 TEST(PatchState, ShrinksAnUnsharedBlockInPlaceAndGrowsItWithZeros) {

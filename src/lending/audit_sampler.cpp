@@ -81,7 +81,8 @@ void AuditSampler::sample_task(const ActivationTable& table) {
     return;
   }
   budget_seconds_ -= cost_seconds;
-  borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, priority));
+  borrower_.add_own_tasks(
+      loans_.start_audit(partner, activation, task, priority, activation.execution.encode_for_tasks({&task, 1})));
 }
 
 void AuditSampler::on_task_start(Activation& activation, TaskIndex task) {
@@ -91,7 +92,8 @@ void AuditSampler::on_task_start(Activation& activation, TaskIndex task) {
   NodeId partner = partners_[draw_index(partners_.size())];
   // Both copies precede this node's next task, so they cannot accumulate as they would on a slow partner.
   if (loans_.count_free_bytes(partner) == 0) partner = context_.messenger.get_self();
-  borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, 0));
+  const BufferChain snapshot = activation.execution.encode_task_snapshot(task, /*copies_whole_blocks=*/false);
+  borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, 0, snapshot));
 }
 
 }  // namespace nudge

@@ -129,10 +129,9 @@ LentPatch LoanTable::add_group(const SafePoint& safe_point, Loan& loan, const Ta
   return patch;
 }
 
-LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority) {
+LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority,
+                                 const BufferChain& encoded) {
   const LentTask lent{next_id_++, task, priority};
-  const BufferChain encoded = activation.is_running() ? activation.execution.encode_task_snapshot(task)
-                                                      : activation.execution.encode_for_tasks({&task, 1});
   loans_[lent.id] = {.thief = thief,
                      .size_bytes = get_size_bytes(encoded),
                      .records = {{.task = lent,

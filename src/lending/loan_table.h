@@ -33,8 +33,9 @@ class LoanTable {
   void lend_tasks(const SafePoint& safe_point, NodeId thief, std::span<const TaskGroup> groups, double slowdown,
                   double busy_seconds);
   /// Sends a copy of a ready task to `thief`, and returns another for this node to run. Their results are only
-  /// compared. No task of the activation is running, and its lock is held.
-  [[nodiscard]] LentPatch start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority);
+  /// compared. `encoded` is the execution with its inputs, and the lock of the activation is held.
+  [[nodiscard]] LentPatch start_audit(NodeId thief, Activation& activation, TaskIndex task, TaskPriority priority,
+                                      const BufferChain& encoded);
   /// Returns an overdue task that this node should run too. `next_priority` is that of its other work, if it has any.
   [[nodiscard]] std::optional<LentPatch> take_backup_task(std::optional<TaskPriority> next_priority);
   /// When take_backup_task will have a task for an idle worker. Nothing if no task is left.

@@ -212,10 +212,7 @@ StepSet list_pending_steps(const std::filesystem::path& archive_directory,
   directories.push_back(archive_directory);
   StoredCluster stored(directories);
   const RetentionState retention = parse_retention_state(stored.get_run().variables);
-  std::set<Step> steps;
-  for (const AbsentStep& absent : stored.list_absent_steps()) {
-    if (absent.is_on_nodes) steps.insert(absent.step);
-  }
+  std::set<Step> steps = stored.list_unarchived_steps(kMaxStatusPartCount, /*needs_node_copies=*/true);
   // A recomputation may have found the archived copy of such a step corrupt.
   for (const std::uint64_t value : retention.unreleased_steps) {
     const std::optional<StepVerification> result = stored.verify_in_archive(stored.read_commit({value}));

@@ -99,7 +99,7 @@ void CrashReport::copy_task_inputs(const WorkloadOptions& options) {
                  options.overrides,
                  workload_.scale,
                  workload_.application->get_configuration(),
-                 fault_.call->execution->encode_task_snapshot(fault_.call->task),
+                 fault_.call->execution->encode_task_snapshot(fault_.call->task, /*copies_whole_blocks=*/true),
                  fault_.call->task,
                  *fault_.call->backup};
 }

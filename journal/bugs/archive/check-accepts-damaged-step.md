@@ -8,6 +8,6 @@ hold the only intact copies.
 
 **Cause.** `list_pending_steps` compares only the names of the manifests. `list_unarchived_steps`, which `status` uses, also reads the manifests and the sizes of the parts.
 
-**Fix.** None yet: the bug is open.
+**Fix.** It uses `list_unarchived_steps`, for the steps that the nodes hold. Each host checks the sizes of 64 parts per step, as `status` does: all parts on all hosts would be quadratic.
 
-**Test.** `test_damaged_archived_step_is_named_and_written_again`, which is expected to fail.
+**Test.** `test_damaged_archived_step_is_named_and_written_again`.

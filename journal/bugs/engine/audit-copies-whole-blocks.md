@@ -13,6 +13,8 @@
 **Cause.** `encode_task_snapshot` copies each declared block whole, and the audit decodes it on two nodes. A worker starts up to 32 tasks at once, and makes all their copies under the node lock.
 `encode_for_tasks` too sends a written block whole, which explains the excess before the change.
 
-**Fix.** None yet: the bug is open.
+**Fix.** In part. The snapshot of an audit has only the declared ranges, and a crash report still has whole blocks. That left 412 MB in the test, because the first task of each batch was
+encoded as for a loan. With snapshots for all audits of `--audit-fraction` it takes 198 MB, against a bound of 147. By reading, the rest is each running audit's decoded block and its guard's copy
+of it. The guard could compare hashes instead, but could then not restore a block that a faulty task has written.
 
-**Test.** `test_memory_bound_holds_with_audits_of_small_ranges`, which is expected to fail.
+**Test.** `test_memory_bound_holds_with_audits_of_small_ranges`, which is expected to fail. `SnapshotHasOnlyTheRangesOfItsTask`.

@@ -10,5 +10,4 @@
 
 Auditing all ready tasks at the first start of a stage was considered for the second fault. It misses the tasks that become ready while others run.
 
-The snapshot copies whole blocks while siblings write their own ranges of them. Both audited executions get the same bytes, and neither may read those ranges, but ThreadSanitizer would report
-the copy. Only `--audit-fraction` takes that path.
+The first snapshot had two faults of its own: it [copied whole blocks](audit-copies-whole-blocks.md), and [omitted those with empty ranges](audit-of-an-empty-range.md).

@@ -8,6 +8,6 @@ block 0". It finishes without the option, with 64 elements, and with the former 
 **Cause.** `encode_task_snapshot` omits a block of which the task accesses no byte, because a sibling may resize it. `resolve_range` then compares the offset of the empty range with an empty
 block. The saved task of a crash report has the same snapshot.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Only an empty range at offset 0 is omitted. Any other is ordered against a task that resizes the block.
 
-**Test.** `test_task_with_an_empty_range_passes_its_audit`, which is expected to fail.
+**Test.** `test_task_with_an_empty_range_passes_its_audit`.
