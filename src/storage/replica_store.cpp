@@ -284,7 +284,7 @@ std::uint64_t ReplicaStore::count_reserved_bytes(const Requester& requester, con
     const bool is_from_repair = segment.get_copy_index(context_.control.get_disk_id()) == kReplicaCount;
     next_step_bytes += segment.count_largest_step_bytes() * (is_from_repair ? 1 : kNextStepSpaceFactor);
   }
-  return next_step_bytes * count_members_on_host(*context_.view, *context_.find_member(context_.messenger.get_self()));
+  return next_step_bytes;
 }
 
 void ReplicaStore::open_catalog(Step step, std::function<void(CatalogPointer)> callback) {

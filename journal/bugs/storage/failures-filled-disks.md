@@ -15,6 +15,10 @@ commit of all earlier epochs. A disk with acknowledged steps of another history 
 **The reserve** is twice the largest step of each current segment that writers have placed on the disk, and once that of each copy from repair. A
 segment's largest step has all its unchanged chunks, so this is a size after compression. The factor covers the lost nodes' share.
 
+The first version also multiplied it by the members on the host, in case they share a file system. A model tester showed that 6 nodes with a disk each
+then repaired nothing on disks that were 90% empty (`tests/test_repair_reserve.py`). A node does not know who shares its file system,
+so nodes that do now reserve too little.
+
 **Options for repair.** Deleting repaired copies when a writer needs their space would lower a copy count by choice. Copying only the saved records
 would need a compaction on each holder, which needs space too, and a new segment id for every horizon.
 
