@@ -1,7 +1,5 @@
 """The space that repair leaves for the next commit, if each node of a host has its own file system."""
 
-import pytest
-
 from cluster_harness import ENDLESS_STEP_COUNT, NUDGE, get_status, wait_until
 from test_disk_space import create_mount_prefix
 
@@ -20,11 +18,8 @@ patch_fraction = 1
 size_kib = 1024
 """
 DISK_SIZE_MIB = 128
-REPAIR_TIMEOUT_S = 15
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the reserve counts all nodes of the host, also those on other file systems")
 def test_repair_uses_a_nearly_empty_disk_that_no_other_node_shares(processes, tmp_path):
     workload = tmp_path / "workload.toml"
     workload.write_text(WORKLOAD)
@@ -49,4 +44,4 @@ def test_repair_uses_a_nearly_empty_disk_that_no_other_node_shares(processes, tm
         return len(status["nodes"]) == NODE_COUNT - 1 and status["min_copies"] == 3
 
     wait_until(lambda: len(get_status(*connect_arguments)["nodes"]) == NODE_COUNT - 1, "the node is evicted")
-    wait_until(has_three_copies, "min_copies is 3", REPAIR_TIMEOUT_S)
+    wait_until(has_three_copies, "min_copies is 3")
