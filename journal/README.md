@@ -5,9 +5,8 @@ options that were tried with their measurements, and what failed. Entries descri
 names. The [manual](../README.md#documentation) describes the present.
 
 `bugs/COMPONENT/` has one file per kind of bug, with how it was found, its cause, its fix and its test. The directories
-are `archive`, `client`, `engine`, `health`, `history` (the commit files), `identity` (telling runs, copies and backups
-apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention`, `simulator`, `slurm`, `solvers`,
-`storage`, `stored_run`, `supervisor` and `transport`.
+are named after the components of `src/`, and after `history` (the commit files), `identity` (telling runs, copies and
+backups apart), `packaging`, `retention` and `slurm`.
 
 ## Running tasks
 
@@ -82,6 +81,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 
 ## Storage and the archive
 
+- [kept-steps](kept-steps.md): one rule for which steps must be kept, and which are intact.
 - [storage-segments](storage-segments.md): self-contained segment files.
 - [storage-write-path](storage-write-path.md): the CPU cost of storing every step.
 - [replication-timing](replication-timing.md): when a step's copies are sent.
@@ -118,6 +118,7 @@ apart), `membership`, `mesh`, `observability`, `packaging`, `repair`, `retention
 
 ## Mesh library and solvers
 
+- [reading-hdf5-directly](reading-hdf5-directly.md): importing through HDF5 itself instead of the NetCDF library.
 - [mesh-program](mesh-program.md): a step as a program that every patch interprets.
 - [mesh-regrid](mesh-regrid.md): agreeing on a regrid between neighbors.
 - [mesh-prolongation](mesh-prolongation.md): prolongation by the sender.
