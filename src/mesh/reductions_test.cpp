@@ -174,8 +174,18 @@ TEST_F(RejectedContribution, IsNotStored) {
   EXPECT_THAT(list_stored_values(), testing::ElementsAre(2));
 }
 
-TEST_F(RejectedContribution, LeavesTheIdentityIfItWasTheOnlyOne) {
+TEST_F(RejectedContribution, LeavesNoValueIfItWasTheOnlyOne) {
   add_retry_with_skipped_loop(simulation.add_reduction("dt", Min{}));
+  std::vector<std::size_t> value_counts;
+  const std::vector<StepSnapshot> steps = run_simulation(simulation, 1);
+  for (const ReductionResult& result : steps[0].commit.reductions) {
+    if (result.key.round != kScalarRound) value_counts.push_back(result.values.size());
+  }
+  EXPECT_THAT(value_counts, testing::ElementsAre(0));
+}
+
+TEST_F(RejectedContribution, LeavesTheIdentityIfALaterStepAwaitsIt) {
+  add_retry_with_skipped_loop(simulation.add_reduction("dt", Min{}, {.lag = 1, .cell_size_exponent = 0}));
   EXPECT_THAT(list_stored_values(), testing::ElementsAre(get_identity(ReductionOperator::kMin)));
 }
 
