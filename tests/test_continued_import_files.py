@@ -6,10 +6,8 @@ from cluster_harness import TIMEOUT_S, run_program
 from test_continued_import import PROGRAM, run_cluster, write_arrays
 from test_import import start_importing_nodes
 
-DIFFERENT_FILES = pytest.mark.xfail(reason="the nodes of a continuation do not compare their files", strict=False)
 
-
-@pytest.mark.parametrize("last_value", [5.0, pytest.param(6.0, marks=DIFFERENT_FILES)])
+@pytest.mark.parametrize("last_value", [5.0, 6.0])
 def test_new_field_is_imported_from_one_file(processes, tmp_path, last_value):
     run_cluster(tmp_path / "source", 2)
     paths = [tmp_path / f"{index}.h5" for index in range(3)]

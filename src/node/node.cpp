@@ -155,6 +155,9 @@ class Node::Components final : public ControlObserver {
       if (const auto error =
               find_initial_data_error(context.application, engine_view->get_base_step(), control->get_variables()))
         engine.fail_run(*error);
+      if (const auto error =
+              find_continuation_data_error(context.application, view->get_base_step(), control->get_variables()))
+        engine.fail_run(*error);
       const SafePoint safe_point = engine.get_core().enter_safe_point();
       health.on_view(view);
       verifier.on_view();

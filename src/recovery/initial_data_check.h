@@ -18,5 +18,9 @@ void record_initial_data(const Application& application, Step committed_step,
 /// Returns why this node cannot compute the steps after `step` as the run has, or nothing if it can.
 [[nodiscard]] std::optional<std::string> find_initial_data_error(const Application& application, Step step,
                                                                  const std::map<std::string, std::string>& variables);
+/// Before the first commit after --from, which may import new fields: returns how this node's files differ from the
+/// run's, or nothing if they do not.
+[[nodiscard]] std::optional<std::string> find_continuation_data_error(
+    const Application& application, Step committed_step, const std::map<std::string, std::string>& variables);
 
 }  // namespace nudge
