@@ -12,6 +12,24 @@
 namespace nudge::mesh {
 namespace {
 
+/// For a time dimension that `selections` does not name. It is the last record, unless the selection is meant for it.
+IndexSelection select_record(const StoredVariable& variable, const StoredDimension& dimension,
+                             const std::string& generated_name, const IndexSelections& selections) {
+  const auto is_unmatched = [&](const std::string& name) {
+    return dimension.has_only_labels && selections.contains(name) &&
+           std::ranges::none_of(variable.dimensions,
+                                [&](const auto& other) { return has_dimension_name(other, name); });
+  };
+  for (const char* name : {"t", "time"}) {
+    if (is_unmatched(name)) return selections.at(name);
+  }
+  if (is_unmatched(generated_name)) {
+    throw_error("the dimension '{}' of '{}' has the length of the selected scale '{}'. Select it by its label too",
+                dimension.names.front(), variable.path, generated_name);
+  }
+  return {.first = -1, .is_range = false};
+}
+
 /// By dimension. The names that the file generates are costly, so they are looked up only if the others do not suffice.
 std::vector<IndexSelection> match_selections(const VariableFile& file, const StoredVariable& variable,
                                              const IndexSelections& selections) {
@@ -33,7 +51,7 @@ std::vector<IndexSelection> match_selections(const VariableFile& file, const Sto
       throw_error("the selection has {}, which name one dimension of '{}'", fmt::join(names, " and "), variable.path);
     const bool is_time = has_dimension_name(dimension, "t") || has_dimension_name(dimension, "time");
     matches.push_back(!names.empty() ? selections.at(names.front())
-                      : is_time      ? IndexSelection{.first = -1, .is_range = false}
+                      : is_time      ? select_record(variable, dimension, generated_name, selections)
                                      : IndexSelection{});
   }
   return matches;

@@ -7,4 +7,7 @@ Before, the NetCDF library named that dimension `time`, and both were of the fir
 **Cause.** In `match_selections` a label overrules the name of an unattached scale. The name is accepted because the scale has it, and the label t selects
 the index -1 by default.
 
-**Open.** **Test.** `test_field_and_time_are_of_the_same_record`.
+**Fix.** A selection of `t` or `time` applies to a dimension with either label. If the library names such a dimension after another selected scale, the
+import is refused, since only the lengths connect the two.
+
+**Tests.** `test_import_dimension_aliases.py`.
