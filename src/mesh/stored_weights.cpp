@@ -105,20 +105,23 @@ bool has_equal_weights(const Topology& topology, const FieldSpec& first, const F
   constexpr int kCornerCount = 8;
   constexpr int kSampleCount = 4096;
   constexpr std::array kIncrements{std::numbers::sqrt2, std::numbers::sqrt3, std::numbers::phi};
-  for (int sample = 0; sample < kSampleCount; ++sample) {
-    PatchLocation root;
+  for (int number = 0; number < kSampleCount * (options.max_level + 1); ++number) {
+    const int sample = number % kSampleCount;
+    PatchLocation location{.level = number / kSampleCount};
     Index cell{};
     for (int axis = 0; axis < topology.get_dimension_count(); ++axis) {
       const std::int64_t cell_count = options.patch_shape[axis];
       const double fraction = sample < kCornerCount ? sample >> axis & 1 : std::fmod(sample * kIncrements[axis], 1);
       const std::int64_t index =
-          std::llround(static_cast<double>(cell_count * options.root_patches[axis] - 1) * fraction);
-      root.position[axis] = static_cast<int>(index / cell_count);
+          std::llround(static_cast<double>(cell_count * topology.count_patches(location.level, axis) - 1) * fraction);
+      location.position[axis] = static_cast<int>(index / cell_count);
       cell[axis] = static_cast<int>(index % cell_count);
     }
-    const PatchGeometry geometry = topology.get_geometry({}, root);
-    const double expected = get_volume_weight(second, geometry, cell);
-    if (std::abs(get_volume_weight(first, geometry, cell) - expected) > 1e-12 * expected) return false;
+    const PatchGeometry geometry = topology.get_geometry({}, location);
+    // A weight need not be valid on levels that the mesh never has there, so this does not use get_volume_weight.
+    const Point center = geometry.get_cell_center(cell);
+    const double expected = second.volume_weight(center, geometry.cell_size);
+    if (std::abs(first.volume_weight(center, geometry.cell_size) - expected) > 1e-12 * std::abs(expected)) return false;
   }
   return true;
 }

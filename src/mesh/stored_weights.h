@@ -9,7 +9,7 @@
 
 namespace nudge::mesh {
 
-/// Compares the weights in root cells at the corners of the domain, and at a low-discrepancy sequence of points.
+/// Compares the weights on every level at the corners of the domain, and at a low-discrepancy sequence of points.
 [[nodiscard]] bool has_equal_weights(const Topology& topology, const FieldSpec& first, const FieldSpec& second);
 
 [[nodiscard]] std::unique_ptr<PatchData> create_stored_weights();

@@ -8,4 +8,9 @@ wrong by 0.019 beside that layer. With weights that also differ on level 0, it i
 
 **Cause.** `StoredWeights::reserve_blocks` shares a block if `has_equal_weights` holds, which samples only root cells.
 
-**Fix.** None yet. One block per field would avoid it.
+**Fix.** It samples 4096 cells of every level. One block per field would be certain, but stores the same weights once per
+field and uses up the 256 blocks of a patch.
+
+**Limit.** A difference that all samples miss, such as one in a few cells of a large mesh, still shares the block.
+
+**Test.** `ShareABlockOnlyIfTheyAreEqualOnEveryLevel`.
