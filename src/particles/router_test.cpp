@@ -66,7 +66,7 @@ struct RootGrid {
 
 TEST(ParticlePaths, MatchARayTracer) {
   // With seed 73, a particle returns around an X-point and moves again before its substep ends.
-  for (int seed = 44; seed < 80; ++seed) {
+  for (int seed = 0; seed < 80; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const bool is_subcycled = seed % 4 != 0;
