@@ -34,7 +34,7 @@ The correction of a first stage needs both fine substeps, and the second of thos
 The weights follow from the options of the flux updates. A kernel of the user could scale or copy a stage, which would
 lose conservation silently, and its declarations look like those of a source term. Hence `allow_uncorrected_fields`.
 
-Until that correction, Runge-Kutta stages have [a provisional one](bugs/mesh/subcycle-first-order-stages.md).
+Until that correction, Runge-Kutta stages with `kQuadratic` have [a provisional one](bugs/mesh/subcycle-first-order-stages.md).
 
 ## Results
 

@@ -90,7 +90,7 @@ TEST(RandomIntegration, IsOfSecondOrderInDtWithSubcycledStages) {
   for_each_seed(20, [](int seed) {
     std::vector<std::vector<double>> results;
     for (const int step_count : {8, 16, 32}) {
-      TransportProgram program(seed, seed % 2 == 0 ? Prolongation::kQuadratic : Prolongation::kConstant, 1);
+      TransportProgram program(seed, Prolongation::kQuadratic, 1);
       program.add_subcycled_stages(step_count);
       results.push_back(program.compute_values());
     }

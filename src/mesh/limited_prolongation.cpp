@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "mesh/cell_reconstruction.h"
-#include "mesh/component_dependence.h"
 #include "mesh/edge_extrapolation.h"
 
 namespace nudge::mesh {
@@ -19,10 +18,7 @@ class CellDivider {
   static constexpr int kChildCount = 1 << AxisCount;
 
   CellDivider(const FieldSpec& field, const CoarsePatch& coarse, const Box& cells)
-      : field_(field),
-        coarse_(coarse),
-        cells_(cells),
-        fine_weights_(tabulate_child_weights(field, coarse.geometry, cells)) {
+      : field_(field), coarse_(coarse), fine_weights_(tabulate_child_weights(field, coarse.geometry, cells)) {
     for (int axis = 0, slot = 0; axis < field.dimension_count; ++axis) {
       if (field.is_divided(axis)) axes_[slot++] = axis;
     }
@@ -56,12 +52,11 @@ class CellDivider {
       }
       return scale < 1;
     };
-    bool is_coupled = field_.component_count > 1 && !field_.limits_components_separately;
+    const bool is_coupled = field_.component_count > 1 && !field_.limits_components_separately;
     bool is_limited = false;
     for (int component = 0; component < field_.component_count && !(is_limited && is_coupled); ++component) {
       const CellReconstruction reconstruction = reconstruct_cell(cell, first_child, component);
       is_limited = write_children(reconstruction, component) || (is_coupled && !has_central_slopes(reconstruction));
-      is_coupled = is_coupled && (!is_limited || needs_common_limiter(cell));
     }
     if (!is_limited || !is_coupled) return;
     int component = 0;
@@ -79,36 +74,6 @@ class CellDivider {
     double linear_difference = difference;
     double wall_difference = linear_difference;
   };
-
-  /// A common limiter lets a rough component flatten the others, so it is used only where they may have a relation.
-  [[nodiscard, gnu::noinline]] bool needs_common_limiter(const Index& cell) const {
-    if (field_.face_axis || is_divided_by_several_patches(cell)) return true;
-    if (!can_have_relation_) {
-      // The children of these cells depend only on them, their neighbors, and values beyond the patch.
-      Box stencil = cells_;
-      for (int slot = 0; slot < AxisCount; ++slot) {
-        --stencil.lower[axes_[slot]];
-        ++stencil.upper[axes_[slot]];
-      }
-      can_have_relation_ =
-          can_have_relation(field_.component_count, coarse_.values, intersect_boxes(stencil, field_.owned_box));
-    }
-    return *can_have_relation_;
-  }
-
-  /// True for a cell near a corner of a finer patch. All patches that have its children as ghost cells must agree.
-  [[nodiscard]] bool is_divided_by_several_patches(const Index& cell) const {
-    if (!field_.corner_ghosts || coarse_.rescaling_tolerance) return false;
-    const int depth = (field_.exchange_width + 1) / 2;
-    int axis_count = 0;
-    for (int axis = 0; axis < field_.dimension_count; ++axis) {
-      const int fine_extent = field_.owned_box.upper[axis] >> field_.level_shifts[axis];
-      const int offset = cell[axis] % fine_extent;
-      const int margin = field_.is_divided(axis) ? depth : field_.exchange_width;
-      axis_count += int{offset < margin || offset >= fine_extent - margin};
-    }
-    return axis_count > 1;
-  }
 
   [[nodiscard]] static bool has_central_slopes(const CellReconstruction& reconstruction) {
     for (int slot = 0; slot < AxisCount; ++slot) {
@@ -260,8 +225,6 @@ class CellDivider {
 
   const FieldSpec& field_;
   const CoarsePatch& coarse_;
-  Box cells_;
-  mutable std::optional<bool> can_have_relation_;
   OutputView fine_weights_;
   std::array<int, 3> axes_{};  ///< Those along which cells are divided.
 };

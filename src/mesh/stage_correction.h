@@ -1,5 +1,6 @@
-// The flux correction of a substep follows its last stage. Until then each Runge-Kutta stage has a provisional one, or
-// the method would be of first order in dt. See journal/bugs/mesh/subcycle-first-order-stages.md.
+// The flux correction of a substep follows its last stage. Until then each Runge-Kutta stage of a field with
+// Prolongation::kQuadratic has a provisional one, or the method would be of first order in dt.
+// See journal/bugs/mesh/subcycle-first-order-stages.md.
 //
 // Both levels evaluate their first stage at the same time, so the difference of those fluxes is the one that space
 // causes. Each later stage gets the same difference, times its own factor. The corrected fluxes replace the patch's

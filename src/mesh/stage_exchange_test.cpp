@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <atomic>
 #include <cmath>
 #include <numbers>
 
@@ -19,12 +20,13 @@ double get_wave(const Point& point) { return 2 + std::sin(2 * std::numbers::pi *
 /// Three levels, of which the finest covers x < 1/4. Two setup steps build them.
 class StagedProgram {
  public:
-  explicit StagedProgram(int patch_cells)
+  explicit StagedProgram(int patch_cells, Prolongation prolongation = Prolongation::kQuadratic)
       : simulation({.root_patches = {4, 2},
                     .patch_cells = patch_cells,
                     .max_level = 2,
                     .regrid_interval = 1000,
-                    .refine_initial_state = true}) {
+                    .refine_initial_state = true}),
+        state(simulation.add_field("state", {.halo_width = 1, .prolongation = prolongation})) {
     simulation.set_refinement_criterion(create_half_space_criterion(0, 0.24));
     simulation.set_initializer(create_profile_kernel(state, get_wave));
   }
@@ -81,7 +83,7 @@ class StagedProgram {
   }
 
   Simulation<2> simulation;
-  Field state = simulation.add_field("state", {.halo_width = 1, .prolongation = Prolongation::kQuadratic});
+  Field state;
   Field stage = simulation.add_field("stage", {.halo_width = 1, .lifetime = Lifetime::kStep});
 };
 
@@ -116,26 +118,71 @@ TEST(StageExchange, KeepsTheSecondOrderOfRungeKuttaMethods) {
   }
 }
 
+/// By how much the error falls if dt is halved on one mesh. A `stage_count` of 1 stands for the midpoint method.
+double measure_convergence_in_dt(int stage_count, Prolongation prolongation) {
+  const auto compute_values = [&](int step_count) {
+    StagedProgram program(4, prolongation);
+    const double dt = 0.1 / step_count;
+    program.simulation.add_subcycle([&] {
+      if (stage_count > 1) return program.add_runge_kutta_stages(stage_count, dt);
+      program.add_advection(program.state, program.state, dt / 2, {.output = program.stage});
+      program.add_advection(program.state, program.stage, dt);
+    });
+    return list_field_values(run_simulation(program.simulation, 2 + step_count).back(), program.state);
+  };
+  const std::array results{compute_values(40), compute_values(80), compute_values(160)};
+  std::array<double, 2> differences{};
+  for (const std::size_t run : {0, 1}) {
+    for (std::size_t index = 0; index < results[0].size(); ++index)
+      differences[run] = std::max(differences[run], std::abs(results[run][index] - results[run + 1][index]));
+  }
+  return differences[0] / differences[1];
+}
+
 TEST(StageExchange, IsOfSecondOrderInDtOnOneMesh) {
-  // 1 stands for the midpoint method.
-  for (const int stage_count : {1, 2, 3}) {
-    const auto compute_values = [&](int step_count) {
-      StagedProgram program(4);
-      const double dt = 0.1 / step_count;
-      program.simulation.add_subcycle([&] {
-        if (stage_count > 1) return program.add_runge_kutta_stages(stage_count, dt);
-        program.add_advection(program.state, program.state, dt / 2, {.output = program.stage});
-        program.add_advection(program.state, program.stage, dt);
-      });
-      return list_field_values(run_simulation(program.simulation, 2 + step_count).back(), program.state);
+  for (const int stage_count : {1, 2, 3})
+    EXPECT_GT(measure_convergence_in_dt(stage_count, Prolongation::kQuadratic), 3.7) << stage_count;
+}
+
+// Expected to fail: see journal/bugs/mesh/stage-correction-loses-positivity.md.
+TEST(StageExchange, IsOfSecondOrderInDtWithALimiter) {
+  const double ratio = measure_convergence_in_dt(2, Prolongation::kLimited);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 3.7), "ratio");
+}
+
+TEST(StageExchange, KeepsADiffusingFrontPositive) {
+  for (const Prolongation prolongation : {Prolongation::kLimited, Prolongation::kConstant}) {
+    Simulation<2> simulation({.root_patches = {4, 4},
+                              .patch_cells = 8,
+                              .max_level = 2,
+                              .regrid_interval = 1000,
+                              .refine_initial_state = true});
+    simulation.set_refinement_criterion([](const Region& region) {
+      const PatchGeometry& geometry = region.get_geometry();
+      const int middle = 2 << geometry.level;
+      return geometry.position == Index{middle, middle, 0} ? Refinement::kRefine : Refinement::kKeep;
+    });
+    const Field state = simulation.add_field("state", {.halo_width = 1, .prolongation = prolongation});
+    const Field stage = simulation.add_field("stage", {.halo_width = 1, .lifetime = Lifetime::kStep});
+    simulation.set_initializer(create_profile_kernel(
+        state, [](const Point& point) { return std::hypot(point[0] - 0.42, point[1] - 0.5) < 0.15 ? 1 : 1e-6; }));
+    std::atomic<bool> has_negative_input = false;
+    const auto add_stage = [&](Field input, const RungeKuttaOptions& options) {
+      const auto compute_flux = [&, input](Region& region, int axis, const OutputView& flux) {
+        region.for_each_face(axis, [&, u = region.read(input)](const Index& face) {
+          if (u(face) < 0) has_negative_input = true;
+          flux(face) = (u(shift_index(face, axis, -1)) - u(face)) / region.get_geometry().cell_size[axis];
+        });
+      };
+      simulation.add_flux_update("diffuse", state, 0.15 / 4096, compute_flux, options);
     };
-    const std::array results{compute_values(40), compute_values(80), compute_values(160)};
-    std::array<double, 2> differences{};
-    for (const std::size_t run : {0, 1}) {
-      for (std::size_t index = 0; index < results[0].size(); ++index)
-        differences[run] = std::max(differences[run], std::abs(results[run][index] - results[run + 1][index]));
-    }
-    EXPECT_GT(differences[0] / differences[1], 3.7) << stage_count;
+    simulation.add_subcycle([&] {
+      add_stage(state, {.output = stage});
+      add_stage(stage, {stage, stage, 0.25});
+      add_stage(stage, {.input = stage, .weight = 2.0 / 3});
+    });
+    EXPECT_GT(std::ranges::min(list_field_values(run_simulation(simulation, 10).back(), state)), 0);
+    EXPECT_FALSE(has_negative_input);
   }
 }
 

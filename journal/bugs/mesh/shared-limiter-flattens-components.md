@@ -15,7 +15,7 @@ The table has the largest errors of the density and the parallel velocity, relat
 So the separate limiters are right. With the common one, the density hardly converges, presumably because a rough
 current removes its slopes.
 
-**Fix.** When a cell first needs its limiter, the prolongation tests all its coarse cells for a linear relation, and
+**Failed attempt.** When a cell first needs its limiter, the prolongation tests all its coarse cells for a linear relation, and
 limits separately if there is none. The default then gives the separate limiters' bits in all three runs.
 
 The [earlier fix](limiter-broke-sums-of-components.md) rejected this on paper, for two reasons. One stencil of smooth
@@ -30,4 +30,7 @@ more than about 1e-4 of the variation is no longer kept.
 **Cost.** n^2 / 2 products per coarse cell of a halo or refinement in which something is limited. The common limiter is
 then usually saved. Not timed.
 
-**Test.** `SelectsTheCommonLimiterOnlyForRelatedComponents`.
+**Open.** That attempt [gave fast flows a negative pressure](separate-limiters-break-pressure.md), and was undone. Commit
+e21cf076 has its code.
+
+**Test.** `LeavesUnrelatedComponentsAlone` is expected to fail.

@@ -17,4 +17,16 @@ With Heun's method the stored values stay positive, but the flux function reads 
 flux function, and only `is_admissible` bounds the result. The corrected change also enters the ghost cells of the finer
 level. The share of each of these two was not measured.
 
-**Fix.** None yet.
+**Options.**
+
+| option | verdict |
+|---|---|
+| Leave out a cell whose correction is large beside its value. | Not built. It keeps the sign, but no upper bound and no pressure. |
+| Keep the corrected value within the range of its neighbors. | Not built. The cell is at the edge of its patch, so smooth data is extreme there unless the message also has the fine values. |
+| Remove the correction. | It costs the order in dt for smooth problems too. |
+| **Correct only if the state and the first stage have `kQuadratic`.** | Chosen. That prolongation already gives up the range for the order. |
+
+**Cost.** With `kLimited` or `kConstant`, stages are again of first order in dt alone, with a factor that falls with the
+cell size. That is the smaller fault, and `IsOfSecondOrderInDtWithALimiter` is expected to fail.
+
+**Test.** `KeepsADiffusingFrontPositive`.
