@@ -132,8 +132,8 @@ struct FieldOptions {
   std::optional<int> face_axis;               ///< If set, values lie on the faces normal to this axis.
   Lifetime lifetime = Lifetime::kPersistent;  ///< A kStep field is not stored, and is written before it is read.
   detail::ProlongationOption prolongation;    ///< A Prolongation, by default kLimited.
-  /// By default kLimited limits all components of a cell together where they may have a linear relation, such as mass
-  /// fractions with a sum of 1. Set this to give up such relations, so that a shock in one never flattens another.
+  /// By default kLimited limits all components of a cell together, which keeps every linear relation between them, such
+  /// as mass fractions with a sum of 1. Set this for unrelated components, so that a shock in one flattens no other.
   bool limits_components_separately = false;
   /// Gives the ghost values beyond a wall, to kernels and to kLimited, which also calls it for a halo_width of 0.
   std::function<double(const WallGhost&)> wall = detail::reflect_by_default;
