@@ -75,7 +75,13 @@ constexpr bool has_determinate_bytes() {
     static_cast<void>(&object_without_union_or_pointer<Type>);
     return true;
   } else if constexpr (std::is_aggregate_v<Type>) {
-    return !has_further_member<Type>(std::make_index_sequence<count_probed_members<Type, DeterminateProbe>()>());
+    constexpr std::size_t kMemberCount = count_probed_members<Type, DeterminateProbe>();
+    if constexpr (kMemberCount == kMaxInspectedMemberCount && !__is_literal_type(Type)) {
+      static_cast<void>(&object_without_union_or_pointer<Type>);
+      return true;
+    } else {
+      return !has_further_member<Type>(std::make_index_sequence<kMemberCount>());
+    }
   } else {
     return kIsUniformVariant<Type>;
   }

@@ -33,6 +33,11 @@ union Number {
   double real;
 };
 static_assert(detail::has_determinate_bytes<Holder<NonLiteralVector>>());
+struct LongHistory {
+  NonLiteralVector velocity;
+  double energies[detail::kMaxInspectedMemberCount]{};
+};
+static_assert(detail::has_determinate_bytes<Holder<LongHistory>>());
 static_assert(detail::has_determinate_bytes<Holder<std::complex<double>>>());
 static_assert(detail::has_determinate_bytes<Holder<std::variant<std::int64_t, double>>>());
 static_assert(!detail::has_determinate_bytes<Holder<std::variant<int, double>>>());
