@@ -1,13 +1,10 @@
 """`archive` on separate hosts, most of whose nodes are no voters and so do not know the last commit."""
 
-import pytest
-
 from cluster_harness import EXIT_RESUMABLE, get_status, run_nudge, wait_until
 
 NODE_COUNT = 16
 
 
-@pytest.mark.xfail(reason="a directory whose own log ends at an archived step contributes no records", strict=False)
 def test_directories_of_a_large_cluster_are_archived_one_by_one(start_cluster, processes, data_directory, tmp_path):
     archive = tmp_path / "archive"
     cluster = start_cluster(NODE_COUNT, "--keep-last", 2, "--keep-every", 5, "--archive", archive)
@@ -24,4 +21,6 @@ def test_directories_of_a_large_cluster_are_archived_one_by_one(start_cluster, p
         assert processes.start_nudge("archive", *location).process.wait() in (0, EXIT_RESUMABLE)
     for location in locations:
         run_nudge("archive", "--check", *location)
-    assert get_status("--archive", archive)["committed_step"] >= acknowledged_step
+    status = get_status("--archive", archive)
+    assert status["committed_step"] >= acknowledged_step
+    assert not any("lacks" in warning for warning in status["warnings"])

@@ -49,7 +49,7 @@ StoppedSource::StoppedSource(const ArchiveEnvironment& environment, Disk& archiv
 
 void StoppedSource::update_retention() {
   const Step last_step = record_.status.committed_step;
-  keep_end_steps({last_step}, last_step, record_.variables);
+  if (nodes_.knows_last_step) keep_end_steps({last_step}, last_step, record_.variables);
   retention_ = Retention(record_.settings, record_.variables, last_step).get_target_state();
 }
 

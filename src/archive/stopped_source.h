@@ -14,6 +14,8 @@ struct StoppedNodes {
   RunStatus status;
   /// No other process archives this stop, so a step that `disks` do not hold whole is an error.
   bool has_all_disks = false;
+  /// False if the commits of `run` may end well before the run's. Only other nodes' records then name an end step.
+  bool knows_last_step = true;
   /// True if the run has claimed the directory. One without an identity file is then an outage, which may end.
   std::function<bool()> is_archive_claimed;
 };

@@ -21,7 +21,8 @@ void bind_options(CLI::App& command, ArchiveOptions& options) {
 ExitCode execute_archive(const ArchiveOptions& options, const ApplicationFactory& /*create_application*/) {
   // This also refuses the directories of different runs before anything is written.
   StepSet steps = list_pending_steps(options.archive_directory, options.data_directories);
-  if (!options.is_check && !steps.is_empty()) {
+  // The log of a node that is no voter may end before a step of which it has records, and which the others need.
+  if (!options.is_check) {
     for (const std::filesystem::path& directory : expand_directories(options.data_directories))
       archive_killed_node(options.archive_directory, directory);
     steps = list_pending_steps(options.archive_directory, options.data_directories);

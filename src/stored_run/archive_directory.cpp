@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <limits>
 #include <random>
 
@@ -71,8 +72,8 @@ void mark_last_step(const std::filesystem::path& data_directory, const StoredRun
 StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_directory,
                                            const std::filesystem::path& data_directory,
                                            const std::optional<RunStatus>& run_status,
-                                           std::optional<TimePoint> time_limit,
-                                           const std::function<bool()>& may_retry) {
+                                           std::optional<TimePoint> time_limit, const std::function<bool()>& may_retry,
+                                           bool knows_last_step = true) {
   const StoredCluster stored({data_directory});
   if (!stored.has_run()) return {};
   const StoredRun& run = stored.get_run();
@@ -84,6 +85,7 @@ StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_
   StoppedNodes nodes{.run = run,
                      .status = run_status.value_or(stored.get_status()),
                      .has_all_disks = run_status.has_value(),
+                     .knows_last_step = knows_last_step,
                      .is_archive_claimed = [&] { return is_claimed_archive(archive_directory, run.variables); }};
   for (const std::filesystem::path& directory : expand_directories({data_directory}))
     nodes.disks.push_back(disks.emplace_back(open_archive_directory(loop, directory, timeout)).get());
@@ -109,6 +111,16 @@ StoppedArchiveResult archive_stopped_nodes(const std::filesystem::path& archive_
   });
   loop.run();
   return result;
+}
+
+/// Returns the error of a failing archive. Prints one that the other nodes may make up for.
+std::optional<std::string> report_node_error(const std::filesystem::path& archive_directory,
+                                             const StoppedArchiveResult& result) {
+  if (!result.error) return std::nullopt;
+  const std::string message = describe_incomplete_archive(archive_directory, result.error->message);
+  if (result.error->kind == ArchiveError::Kind::kUnavailable) return message;
+  print_to_stderr("{}{}\n", kWarningPrefix, message);
+  return std::nullopt;
 }
 
 void check_kept_steps(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory) {
@@ -189,10 +201,7 @@ std::optional<std::string> contribute_to_archive(const std::filesystem::path& ar
     print_to_stderr("{}this node leaves the archive to the others: {}\n", kWarningPrefix, result.error->message);
     return std::nullopt;
   }
-  const std::string message = describe_incomplete_archive(archive_directory, result.error->message);
-  if (result.error->kind == ArchiveError::Kind::kUnavailable) return message;
-  print_to_stderr("{}{}\n", kWarningPrefix, message);
-  return std::nullopt;
+  return report_node_error(archive_directory, result);
 }
 
 void archive_killed_node(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory) {
@@ -200,10 +209,15 @@ void archive_killed_node(const std::filesystem::path& archive_directory, const s
   const FileHandle lock = lock_stopped_directory(data_directory);
   const StoredCluster stored({data_directory});
   if (!stored.has_run()) return;
-  mark_last_step(data_directory, stored.get_run());
-  const StoppedArchiveResult result =
-      archive_stopped_nodes(archive_directory, data_directory, std::nullopt, std::nullopt, [] { return false; });
-  if (result.error) throw Error(describe_incomplete_archive(archive_directory, result.error->message));
+  // A killed node that was no voter has not written the commits of its last second.
+  const StoredRun& run = stored.get_run();
+  const bool is_voter = std::ranges::any_of(
+      run.servers, [&](const Server& server) { return server.is_voter && server.disk == run.disk; });
+  if (is_voter) mark_last_step(data_directory, run);
+  const StoppedArchiveResult result = archive_stopped_nodes(
+      archive_directory, data_directory, std::nullopt, std::nullopt, [] { return false; },
+      /*knows_last_step=*/is_voter);
+  if (const std::optional<std::string> failure = report_node_error(archive_directory, result)) throw Error(*failure);
 }
 
 StepSet list_pending_steps(const std::filesystem::path& archive_directory,

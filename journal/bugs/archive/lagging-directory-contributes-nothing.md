@@ -8,6 +8,10 @@ last acknowledged step never reached the archive. With 5 nodes, or with all dire
 **Cause.** A node that is no voter knows only an older commit: step 12 or 16 instead of 20. If the archive has a step that is at least as new, `execute_archive` finds nothing pending, and does not
 call `archive_killed_node`. The records that this directory has of later steps are never contributed.
 
-**Fix.** None yet: the bug is open. The command could always call `archive_killed_node`, which learns the last step from the other nodes' stop records.
+**Fix.** The command always calls `archive_killed_node`, which learns the last step from the other nodes' stop records. That alone failed 3 of about 16 runs: each such node marked its own stale
+last step as the end of the run, so the archive listed steps 12, 14 and 16 as kept, and called 14 lost because no node could write it. Taking that error for a warning would only have hidden it. Now only a
+voter marks an end step, and the others learn it from its stop record.
 
-**Test.** `test_directories_of_a_large_cluster_are_archived_one_by_one`, which is expected to fail.
+**Cost.** A node that is no voter, and runs first, contributes its records of every step after its last known commit. Those parts stay in the archive unread.
+
+**Test.** `test_directories_of_a_large_cluster_are_archived_one_by_one`.
