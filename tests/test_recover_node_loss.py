@@ -9,8 +9,7 @@ from cluster_harness import SMALL_WORKLOAD, LocalCluster
 LOST_INDEXES = (1, 2)
 
 
-@pytest.mark.parametrize("kills_empty_node", [
-    False, pytest.param(True, marks=pytest.mark.xfail(reason="the restart waits for all of --nodes", strict=False))])
+@pytest.mark.parametrize("kills_empty_node", [False, True])
 def test_run_recovers_although_an_empty_node_dies_at_the_start(start_cluster, processes, kills_empty_node):
     cluster = start_cluster(4, "--cost-scale", 5)
     cluster.run.wait_for_lines(3)

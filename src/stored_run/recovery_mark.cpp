@@ -47,14 +47,15 @@ void remove_recovery_mark(const std::filesystem::path& directory) {
   });
 }
 
-void recover_complete_cluster(const std::vector<std::filesystem::path>& directories, bool is_parent_copied) {
+bool recover_complete_cluster(const std::vector<std::filesystem::path>& directories, bool is_parent_copied) {
   std::vector<std::unique_ptr<Disk>> owners;
   std::vector<LocalDisk> disks;
   disks.reserve(directories.size());
   for (const std::filesystem::path& directory : directories)
     disks.push_back({directory.filename(), owners.emplace_back(open_directory_read_only(directory)).get()});
-  if (const std::optional<std::size_t> index = find_recoverable_disk(disks, is_parent_copied))
-    mark_for_recovery(directories[*index]);
+  const std::optional<std::size_t> index = find_recoverable_disk(disks, is_parent_copied);
+  if (index) mark_for_recovery(directories[*index]);
+  return index.has_value();
 }
 
 }  // namespace nudge

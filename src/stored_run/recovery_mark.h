@@ -21,7 +21,9 @@ void check_recovery_preconditions(const std::filesystem::path& directory);
 /// Writes nothing if `directory` has no mark. Throws Error.
 void remove_recovery_mark(const std::filesystem::path& directory);
 
-/// `directories` are those of a local cluster. Marks the one that find_recoverable_disk selects, if any.
-void recover_complete_cluster(const std::vector<std::filesystem::path>& directories, bool is_parent_copied);
+/// `directories` are those of a local cluster. Marks the one that find_recoverable_disk selects, and returns
+/// false if there is none.
+[[nodiscard]] bool recover_complete_cluster(const std::vector<std::filesystem::path>& directories,
+                                            bool is_parent_copied);
 
 }  // namespace nudge

@@ -134,16 +134,19 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool is_copie
   }
   for (const LocalNode& node : nodes_) prepare_node_directory(node.data_directory);
   check_disk_ids_differ(nodes_);
+  std::size_t awaited_node_count = nodes_.size();
   if (options.node_count >= kMinNodeCount) {
     std::vector<std::filesystem::path> directories(nodes_.size());
     std::ranges::transform(nodes_, directories.begin(), &LocalNode::data_directory);
     restore_run_keys(directories);
-    recover_complete_cluster(directories, is_copied);
+    // Such a restart waits for all of --nodes. The marked log is the newest, so it tolerates the usual 2 failures.
+    if (recover_complete_cluster(directories, is_copied))
+      awaited_node_count = std::max(kMinNodeCount, awaited_node_count - (kMinNodeCount - 1));
   }
 
   const bool is_new_run = !StoredCluster({directory}).has_run();
   RunOptions node_options = options;
-  node_options.node_count = static_cast<std::uint32_t>(nodes_.size());
+  node_options.node_count = static_cast<std::uint32_t>(awaited_node_count);
   const std::string join_list = fmt::format("{}", fmt::join(list_addresses(), ","));
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     LocalNode& node = nodes_[index];

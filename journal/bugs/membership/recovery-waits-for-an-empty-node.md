@@ -8,6 +8,7 @@ surviving logs, paused with "3 of 4 nodes have joined since the run was recovere
 **Cause.** A forced restart [waits for all of `--nodes`](recover-omits-late-survivor.md). `run` knows that the dead node has no log, but neither starts it
 again nor tells the others.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `run` marks the newest of all logs, and the restart needs that mark, so no absent node can have a newer one. It then gives its nodes a
+`--nodes` that is lower by 2. The cost is an epoch for each node that starts over a second after the others.
 
-**Test.** `test_run_recovers_although_an_empty_node_dies_at_the_start`, which is expected to fail.
+**Test.** `test_run_recovers_although_an_empty_node_dies_at_the_start`.
