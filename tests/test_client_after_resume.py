@@ -8,8 +8,7 @@ from cluster_harness import NUDGE
 import nudge
 
 
-@pytest.mark.parametrize("is_resumed", [
-    False, pytest.param(True, marks=pytest.mark.xfail(reason="a former job's stop counts", strict=False))])
+@pytest.mark.parametrize("is_resumed", [False, True])
 def test_client_does_not_report_a_resumed_run_as_finished(start_cluster, tmp_path, is_resumed):
     options = ["--archive", tmp_path / "archive", "--cost-scale", 5]
     cluster = start_cluster(3, *options)

@@ -131,13 +131,15 @@ void Cluster::write_cache() {
   write_client_cache({cached_tag_, addresses_.get_addresses(), secret_file_, known_archive_});
 }
 
-bool Cluster::use_ended_archive() {
+bool Cluster::use_ended_archive(bool accepts_stop) {
   if (uses_archive_ || !location_.directories.empty() || known_archive_.directory.empty()) return uses_archive_;
   location_.directories = {known_archive_.directory};
   try {
     const StoredCluster stored = open_directories();
     const RunStatus status = stored.get_status();
-    uses_archive_ = stored.has_run() && has_ended(status.state) && status.committed_step >= known_archive_.min_end_step;
+    uses_archive_ = stored.has_run() && has_ended(status.state) &&
+                    status.committed_step >= known_archive_.min_end_step &&
+                    (accepts_stop || status.committed_step >= stored.get_final_step());
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): this machine may lack it, or have another there.
   }
   if (!uses_archive_) location_.directories.clear();
@@ -308,7 +310,7 @@ std::optional<StatusReply> Cluster::query_nodes(std::uint64_t max_member_count) 
     std::this_thread::sleep_for(20ms);
     timeout = kContactTimeout;
   }
-  use_ended_archive();
+  use_ended_archive(/*accepts_stop=*/false);
   return std::nullopt;
 }
 
@@ -517,7 +519,7 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
     // A cluster that vanished while it was being watched may be restarted.
     if (result.is_last || !has_had_contact_) return {result.status, false, true};
   }
-  if (!location_.addresses.empty() && use_ended_archive()) {
+  if (!location_.addresses.empty() && use_ended_archive(/*accepts_stop=*/has_had_contact_)) {
     // The nodes would tell more if they were only slow.
     if (query_nodes(0)) return {{RunState::kRecovering, "the nodes answer slowly", next_step - 1}};
     return poll_directories(next_step, consume_commit, Step{});

@@ -122,8 +122,9 @@ class Cluster {
   /// and prints a warning if the run may be further for another reason.
   static void check_end_is_current(const StoredCluster& stored);
   /// For a client with addresses, when no node answers. Makes the run's archive its directory if that shows the end of
-  /// the invocation that it has seen, and returns true. The next contact with a node undoes it.
-  bool use_ended_archive();
+  /// the invocation that it has seen, and returns true. The next contact with a node undoes it. The archive still shows
+  /// a stop while the next job runs, so only the watch of the stopped job `accepts_stop`.
+  bool use_ended_archive(bool accepts_stop);
   void record_contact();
   /// Nothing if there are directories to read instead. Otherwise as query_running_cluster.
   [[nodiscard]] std::optional<StatusReply> query_without_directories();

@@ -9,6 +9,7 @@ with "cannot reach the cluster".
 **Cause.** `Cluster::use_ended_archive` accepts any archived end after the step that the client has seen. A stop is such an end, and the archive shows it
 until the resumed run has archived its next step.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A stop counts only for a watch that had contact with the stopped nodes. Other queries use the archive only if the run has reached its final step, and otherwise fail as before. A run that is
+then extended with a larger `--steps` has the same fault as [`status --archive`](../archive/outcome-of-former-invocation.md), whose fix would end both.
 
-**Test.** `test_client_does_not_report_a_resumed_run_as_finished`, which is expected to fail.
+**Test.** `test_client_does_not_report_a_resumed_run_as_finished`.
