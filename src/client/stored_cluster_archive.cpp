@@ -32,7 +32,7 @@ void StoredCluster::select_archive(std::vector<ArchiveCandidate> candidates) {
   };
   std::erase_if(candidates, [&](const ArchiveCandidate& candidate) {
     if (has_given_archive) return !is_given(candidate);
-    return !is_stored(candidate) && (has_stored_candidate || is_superseded(candidate));
+    return (has_stored_candidate && !is_stored(candidate)) || is_superseded(candidate);
   });
   if (candidates.empty()) return;
   if (candidates.size() > 1)

@@ -9,8 +9,8 @@ copy was refused at once.
 run's archive, whatever the run's setting names. `run` passes it the data directory and the archive at its end.
 
 **Fix.** An archive that is given itself takes precedence over those in subdirectories. Among those, the one with the name of
-the run's setting does. The whole path cannot be compared, because a copied directory still has the original's. One with
-another name is ignored only if the run has since archived later steps elsewhere, and the directory is no copy. My first
+the run's setting does. The whole path cannot be compared, because a copied directory still has the original's. One of
+any name is ignored only if the run has since archived later steps elsewhere, and the directory is no copy. My first
 version ignored it whenever the stored archive existed. A model tester found that a backup with its own archive inside then
 read the original's (`test_backup_is_read_with_the_archive_that_it_contains`).
 
