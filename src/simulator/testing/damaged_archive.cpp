@@ -43,6 +43,13 @@ void damage_released_steps(SimulationRun& run, std::uint64_t seed) {
     if (cluster.get_acknowledged_step() + 16 >= cluster.get_final_step()) return;
     run.run_for(100ms);
   }
+  // The checkers demand every kept step at each acknowledgement, so none may precede the recomputation.
+  const auto has_unacknowledged_commit = [&](const Machine* machine) {
+    const std::optional<LogHead> head = SimulatedCluster::find_node(*machine)->get_control().build_log_head();
+    return head && head->committed_step > cluster.get_acknowledged_step();
+  };
+  simulator.run_until([&] { return std::ranges::none_of(cluster.list_running_machines(), has_unacknowledged_commit); },
+                      1h);
   if (cluster.get_acknowledged_step() + 16 >= cluster.get_final_step()) return;
   const Step released_step = find_released_step(cluster);
   const std::vector<Machine*> machines = cluster.list_running_machines();
