@@ -1,6 +1,8 @@
 // Archives that are unmounted, read-only, replaced or damaged while the nodes use them.
 #include "archive/archive_format.h"
+#include "archive/archive_validator.h"
 #include "base/history_gap.h"
+#include "consensus/stored_settings.h"
 #include "simulator/volume_reader.h"
 #include "storage/testing/matchers.h"
 #include "storage/testing/storage_cluster.h"
@@ -29,9 +31,12 @@ class ArchivingCluster : public StorageCluster {
     ASSERT_TRUE(commit_steps(step_count));
     get_simulator().run_for(duration);
   }
-  void resume_run() {
+  void resume_run(bool is_new_invocation = true) {
     for (std::size_t index = 0; index < machine_count_; ++index) restart_node(index);
-    update_log([](SharedLog& log) { log.state = RunState::kRunning; });
+    update_log([&](SharedLog& log) {
+      log.state = RunState::kRunning;
+      if (is_new_invocation) log.variables.erase(kSeenArchiveVariable.key);
+    });
     start_epoch();
   }
   /// Also finishes the run, which must succeed.
@@ -65,6 +70,20 @@ TEST(ArchiveFault, NothingIsWrittenToAnEmptyMountPoint) {
   cluster.set_all_mounts(MountState::kMounted);
   cluster.expect_archived_steps({{4}, {8}, {12}, {13}});
   EXPECT_THAT(cluster.list_warnings(), IsEmpty());
+}
+
+TEST(ArchiveFault, RestartWithinAnInvocationWritesNothingToAnEmptyMountPoint) {
+  ArchivingCluster cluster;
+  cluster.update_log([](SharedLog& log) { kSettingVariables[kArchiveSetting].set_value(log.variables, "/archive"); });
+  cluster.commit_and_wait(5);
+  cluster.set_all_mounts(MountState::kUnmounted);
+  cluster.resume_run(false);
+  cluster.commit_and_wait(4);
+  EXPECT_THAT(cluster.get_simulator().get_archive_mount_point().files, IsEmpty());
+  cluster.update_log([](SharedLog& log) { kSettingVariables[kArchiveSetting].set_value(log.variables, "/other"); });
+  cluster.resume_run(false);
+  cluster.commit_and_wait(1);
+  EXPECT_THAT(cluster.list_warnings(), Contains(HasSubstr(kUnconfirmedArchiveName)));
 }
 
 TEST(ArchiveFault, ResumeOnAnEmptyMountPointDeletesNoKeptStep) {

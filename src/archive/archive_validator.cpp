@@ -6,6 +6,17 @@
 #include "consensus/stored_settings.h"
 
 namespace nudge {
+namespace {
+
+std::string format_archive_option(const Variables& variables) {
+  return "--archive " + kSettingVariables[kArchiveSetting].get_value(variables);
+}
+
+bool has_seen_archive(const Variables& variables) {
+  return kSeenArchiveVariable.find_value(variables) == format_archive_option(variables);
+}
+
+}  // namespace
 
 std::string describe_unconfirmed_archive() {
   return fmt::format(
@@ -25,7 +36,8 @@ void ArchiveValidator::claim_directory(Step released_step, const std::function<v
       test_file_exists(format_manifest_name(known_step), [=, this](bool has_known_step) {
         // A manifest alone proves nothing: a write that raced with an unmount may have left it in the mount point.
         if (has_identity && has_known_step) return validate();
-        if (has_identity || probe.has_lost_identity || !probe.readers.empty()) return report_unmounted(probe);
+        const bool has_lost_identity = probe.has_lost_identity || has_seen_archive(context_.control.get_variables());
+        if (has_identity || has_lost_identity || !probe.readers.empty()) return report_unmounted(probe);
         check_manifest_owner([=, this] { create_identity(released_step, probe_and_validate); });
       });
     });
@@ -93,6 +105,10 @@ void ArchiveValidator::check_manifest_owner(const std::function<void()>& callbac
 
 void ArchiveValidator::update_mark(Step released_step, bool is_replacement, const std::function<void()>& callback) {
   state_.is_claimed = true;
+  const Variables& variables = context_.control.get_variables();
+  const std::string option = format_archive_option(variables);
+  if (!has_seen_archive(variables))
+    context_.control.submit_variable(kSeenArchiveVariable.create_command(option, context_.view->get_epoch()));
   test_file_exists(kUnconfirmedArchiveName, [=, this](bool has_mark) {
     is_unconfirmed_ = has_mark;
     if (released_step == Step{}) return callback();

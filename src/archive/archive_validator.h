@@ -6,6 +6,9 @@
 
 namespace nudge {
 
+/// The --archive setting, once this invocation has seen the identity file. Its nodes forget that when they restart.
+inline constexpr Variable<std::string> kSeenArchiveVariable{"storage/seen_archive"};
+
 /// For the root. An empty mount point, a new directory and a stale copy look alike, and the real archive may return.
 /// So a directory that lacks what the run has stored is marked *unconfirmed*, until an operator deletes the mark.
 class ArchiveValidator {

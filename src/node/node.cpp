@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "archive/archive_owner.h"
+#include "archive/archive_validator.h"
 #include "archive/consumer_positions.h"
 #include "archive/prune_files.h"
 #include "balancing/balancer.h"
@@ -45,7 +46,9 @@ ControlOptions add_callbacks(ControlOptions options, Step default_final_step, Di
     if (is_founding) record_input_files(files, archive, state);
     record_recomputation_request(recomputation_request, is_founding, state.variables);
     // The outcome is still that of the former invocation.
-    record_first_epoch(state.epoch + 1, is_restart && state.outcome == Outcome::kNone, state.variables);
+    const bool is_continued = is_restart && state.outcome == Outcome::kNone;
+    record_first_epoch(state.epoch + 1, is_continued, state.variables);
+    if (!is_continued) state.variables.erase(kSeenArchiveVariable.key);
     record_initial_data(application, state.committed_step, state.variables);
     checkpoints.begin_invocation(former_settings, state);
     record_resume_point({state.position.generation, state.committed_step}, state.variables);
