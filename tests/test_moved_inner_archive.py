@@ -8,8 +8,7 @@ from cluster_harness import SMALL_WORKLOAD, export_reference, export_step
 from test_settings import run_to_step
 
 
-@pytest.mark.parametrize("name", [
-    "other", pytest.param("archive", marks=pytest.mark.xfail(reason="only the names are compared", strict=False))])
+@pytest.mark.parametrize("name", ["other", "archive"])
 def test_export_ignores_a_former_inner_archive_of_the_same_name(data_directory, tmp_path, name):
     run_to_step(data_directory, 6, "--archive", data_directory / "archive", "--keep-last", 1, "--keep-every", 5)
     shutil.copytree(data_directory / "archive", tmp_path / name)
