@@ -47,7 +47,18 @@ def test_python_plotfile_and_continuation_agree(input_path: Path, tmp_path: Path
         np.testing.assert_array_equal(grids[(patch.level, *np.round(patch.lower, 9))]["boxlib", "state_0"].d,
                                       patch.fields["state"][0].repeat(1 << patch.level, axis=2))
     root_sum = sum(grid["boxlib", "state_0"].d.sum() for grid in grids.values() if grid.Level == 0)
-    assert root_sum == pytest.approx(sum(patch.fields["state"][0].sum() / 4**patch.level for patch in patches), 1e-12)
+    configuration = client.get_status()["configuration"]
+    [field_key] = [key for key, value in configuration.items() if key.startswith("amr.field.") and value == "state"]
+    weight_block = int(configuration[field_key.replace("name", "weight_block")])
+    expected_sum = 0
+    for patch, raw_patch in zip(patches, client.read_patches(STEP)):
+        values = patch.fields["state"][0]
+        if patch.level == 1:
+            # A root cell has the mean of 2 x 2 cells, with the weights that follow the block's first word.
+            weights = raw_patch.blocks[weight_block].view(np.float64)[1:].reshape(4, 6).T.reshape(3, 2, 2, 2, 1)
+            values = (weights * values.reshape(3, 2, 2, 2, 8)).sum(axis=(1, 3)) / weights.sum(axis=(1, 3))
+        expected_sum += values.sum()
+    assert root_sum == pytest.approx(expected_sum, 1e-12)
     selected = {patch.id for patch in client.read_mesh_patches(STEP, box=((0, 0, 30), (15, 0.5, 31)))}
     assert selected == {patch.id for patch in patches if patch.lower[0] < 14.9 and patch.lower[1] < 0.49}
 
