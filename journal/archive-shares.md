@@ -25,4 +25,4 @@ A record that is corrupt on all disks used to be found in the archive by chance,
 
 Every node still reads the whole manifest, which has 40 bytes per 2 MiB of records. `--from` still lists by ranges of ids: 8 nodes opened each of 8 parts. Its nodes can
 have different sources, such as one data directory each and the archive on some hosts only. Shares by parts are complete only if all nodes use them, so they need an agreement on the source first.
-That is [a known issue](../docs/known-issues.md#delays-and-evictions).
+That is [a known issue](../README.md#delays-evictions-and-pauses).

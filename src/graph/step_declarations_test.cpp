@@ -49,7 +49,7 @@ TEST(StepDeclarations, SizeIsIndependentOfTheIterationCount) {
   EXPECT_LT(get_size_bytes(encode(declarations)), 16 << 10);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see the known issues in README.md.
 TEST(StepDeclarations, SizeIsBoundedWithIrregularTags) {
   StepDeclarations declarations;
   for (std::uint64_t index = 0; index < 20'000; ++index) add_exchange(declarations, index * index, 1);

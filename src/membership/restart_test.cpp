@@ -40,7 +40,7 @@ TEST(RestartTest, ReplacedVoterAndTwoEmptyDisksDoNotForkARunningCluster) {
   EXPECT_TRUE(cluster.wait_until_running(6));
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST(RestartTest, FourNodesContinueAfterTwoAreReplaced) {
   ControlCluster cluster({.node_count = 4, .seed_count = 3});
   cluster.start_all_nodes();

@@ -190,7 +190,7 @@ TEST(Deposits, AfterAMoveAreEvenAtTheCornersOfLevels) {
   }
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see the known issues in README.md.
 TEST(Deposits, BeyondThePatchAreEvenAtACornerWithOneGhostLayer) {
   Simulation<2> simulation({.root_patches = {2, 2}, .patch_cells = 4, .max_level = 1, .refine_initial_state = true});
   simulation.add_field("density");
@@ -211,7 +211,7 @@ TEST(Deposits, BeyondThePatchAreEvenAtACornerWithOneGhostLayer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(density, Each(DoubleNear(1, 1e-12))), "density");
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see the known issues in README.md.
 TEST(Deposits, OfABeamAreEvenInASubcycle) {
   const std::vector<double> source = deposit_beam(true, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(source, Each(DoubleNear(1, 0.02))), "source");

@@ -265,7 +265,7 @@ TEST_F(DegradedClusterTest, FiveNodesWithADegradedOneSurviveTwoLosses) {
   run_steps(20);
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST_F(DegradedClusterTest, FirstCommitAfterTwoLossesTakesFewSlowSyncs) {
   start_cluster(5);
   degrade_node(4, {.disk_slowdown = 1.0s / HardwareProfile{}.sync_latency});

@@ -166,13 +166,13 @@ TEST(FatalTask, EndsAtMostFourNodesAlthoughEarlierStepsAreCommittedMeanwhile) {
     EXPECT_LE(count_dead_nodes_with_slow_disk(seed, sync_time_ms), 4U) << seed;
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST(FatalTask, EndsAtMostFourNodesAlthoughTheLogIsSlow) {
   const std::size_t dead_count = count_dead_nodes_with_slow_disk(31, 720);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 4U), "dead_count");
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST(FatalTask, EndsAtMostFourNodesAlthoughItRunsAsABackup) {
   std::size_t max_dead_count = 0;
   for (const bool awaits_backup : {false, true}) {
@@ -219,7 +219,7 @@ TEST(FatalTask, LossOfANodeThatHasReturnedIsNotBlamedOnItsFormerTask) {
   EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun);
 }
 
-/// Expected to fail: see docs/known-issues.md. The fifth execution would succeed.
+/// Expected to fail: see the known issues in README.md. The fifth execution would succeed.
 TEST(FatalTask, CorrectTaskIsNotBlamedForNodesThatStayAbsent) {
   TaskSelector selector(false);
   std::size_t loss_count = 0;
@@ -239,7 +239,7 @@ TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLent) {
   }
 }
 
-/// Expected to fail: see docs/known-issues.md. The policy moves the patch after every step.
+/// Expected to fail: see the known issues in README.md. The policy moves the patch after every step.
 TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves) {
   TaskSelector selector(true);
   FatalTaskRun run("shuffle", 0, std::bind_front(&TaskSelector::is_selected, &selector), {.spares_owners = true});
@@ -247,7 +247,7 @@ TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 2U), "dead_count");
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumOfVoters) {
   std::size_t lost_quorum_count = 0;
   for (std::uint64_t seed = 0; seed < 3; ++seed) {
@@ -262,7 +262,7 @@ TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumOfVoters) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_quorum_count, 0U), "lost_quorum_count");
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST(FatalTask, KernelThatEndsEveryThiefEndsAtMostFourNodes) {
   FatalTaskRun run(kDefaultPolicyName, 0, [](const TaskContext& /*task*/) { return is_running_task_copy(); });
   const std::size_t dead_count = run.count_dead_nodes();

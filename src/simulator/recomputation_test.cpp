@@ -98,7 +98,7 @@ TEST_F(RecomputationTest, StopCompletesItSoThatTheLastStepIsArchived) {
   EXPECT_NO_THROW(check_stored_step({&archive}, expected_, last_step));
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Expected to fail: see the known issues in README.md.
 TEST_F(RecomputationTest, StopDuringThePauseBeforeItArchivesTheLastStep) {
   options_.cluster.machine.has_archive = true;
   get_settings().keep_last = 2;
