@@ -8,6 +8,6 @@ called the later kept steps lost, and `list-steps` omitted them. They were intac
 **Cause.** `StoredCluster::select_archive` prefers an inner archive whose last path component equals that of the run's setting, and asks whether it is
 [superseded](inner-archive-blocks-another.md) only for other names.
 
-**Fix.** None yet: the bug is open.
+**Fix.** It asks that for every name.
 
-**Test.** `test_export_ignores_a_former_inner_archive_of_the_same_name`, which is expected to fail.
+**Test.** `test_export_ignores_a_former_inner_archive_of_the_same_name`.
