@@ -1,0 +1,13 @@
+# `archive` on a former job's directories replaces the outcome
+
+**Found by** a model tester.
+
+**Symptom.** A job stopped at a step. The next one resumed from the archive on other directories, and finished at the same step. After `archive` on the first
+job's directories, `status --archive` again showed "a client requested a stop".
+
+**Cause.** `archive` now runs the archiver even if no step is pending. `StoppedArchiver::write_outcome` compares only the archive's newest step with that of the
+directory, and not which invocation has written the outcome.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `test_archive_keeps_the_outcome_of_a_later_job`, which is expected to fail.

@@ -1,0 +1,12 @@
+# `list-steps` lists the archive of another run of the same input
+
+**Found by** a model tester.
+
+**Symptom.** A run had kept the steps 5, 10 and 12. Its archive was moved, and a new run of the same input used the path. `list-steps --data-dir` of the first
+run exited with 0, and listed 4, 8, 12 and 14, although that run had ended at step 12. With another seed in the second run's input, the list was right.
+
+**Cause.** `list_steps_in_run_archive` opens the stored path with the run's identity, which two runs of one input share.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `test_list_steps_omits_the_steps_of_another_run`, which is expected to fail.
