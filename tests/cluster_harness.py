@@ -34,10 +34,11 @@ def wait_until(get_value: Callable[[], Value | None], description: str, timeout_
     return value
 
 
-def run_program(program: str | Path, *arguments: object, expected_code: int = 0) -> subprocess.CompletedProcess[str]:
+def run_program(program: str | Path, *arguments: object, expected_code: int = 0,
+                timeout_s: float = TIMEOUT_S) -> subprocess.CompletedProcess[str]:
     """`program` is the name of a built program, or an absolute path."""
     result = subprocess.run([BINARY_DIRECTORY / program, *map(str, arguments)], capture_output=True, text=True,
-                            timeout=TIMEOUT_S)
+                            timeout=timeout_s)
     assert result.returncode == expected_code, f"{arguments} exited with {result.returncode}:\n{result.stderr}"
     return result
 

@@ -10,5 +10,5 @@ def test_stage_with_very_many_early_messages_evicts_no_node(processes: ProcessGr
     workload.write_text("step_count 1\npatch_count 2\nround_count 600001\nhas_backlog 1\n")
     run = processes.start_process(BINARY_DIRECTORY / "chain_application", "run", workload, "--scale", 1, "--nodes", 4,
                                   "--data-dir", tmp_path / "data")
-    wait_until(lambda: "evicting" in run.read_stderr() or run.read_lines(), "an eviction or the commit", timeout_s=30)
+    wait_until(lambda: "evicting" in run.read_stderr() or run.read_lines(), "an eviction or the commit")
     assert "evicting" not in run.read_stderr()

@@ -9,7 +9,7 @@ import pytest
 import yt  # type: ignore
 
 import nudge
-from cluster_harness import BINARY_DIRECTORY, REPOSITORY, run_program
+from cluster_harness import BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S, run_program
 
 STEP = 7
 
@@ -25,8 +25,14 @@ def input_path(tmp_path: Path) -> Path:
 
 @pytest.mark.parametrize("options", [["--policy", "shuffle"], ["--faults", "--fault-kinds", "kill,power-loss"]])
 def test_simulate_matches_the_reference(input_path: Path, options: list[str]) -> None:
-    expected = run_program("edge", "reference", input_path, "--steps", STEP, "--check").stdout
+    expected = run_program("edge", "reference", input_path, "--steps", STEP).stdout
     assert run_program("edge", "simulate", input_path, "--steps", STEP, "--nodes", 5, *options).stdout == expected
+
+
+def test_check_mode_accepts_the_example(input_path: Path) -> None:
+    # Check mode forks a process per task, which takes 25 s per step on a loaded machine.
+    arguments = ["edge", "reference", input_path, "--steps", STEP]
+    assert run_program(*arguments, "--check", timeout_s=4 * TIMEOUT_S).stdout == run_program(*arguments).stdout
 
 
 def test_python_plotfile_and_continuation_agree(input_path: Path, tmp_path: Path) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 import yt  # type: ignore
 
-from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, ProcessGroup, run_program
+from cluster_harness import BINARY_DIRECTORY, ENDLESS_STEP_COUNT, REPOSITORY, TIMEOUT_S, ProcessGroup, run_program
 
 SMALL_INPUTS = {
     "heat": None,
@@ -42,9 +42,15 @@ def input_arguments(example: str, tmp_path: Path) -> list[Path]:
 
 @pytest.mark.parametrize("options", [["--policy", "shuffle"], ["--faults", "--fault-kinds", "kill,power-loss"]])
 def test_simulate_matches_the_reference(example: str, input_arguments: list[Path], options: list[str]) -> None:
-    expected = run_program(example, "reference", *input_arguments, "--steps", 12, "--check").stdout
+    expected = run_program(example, "reference", *input_arguments, "--steps", 12).stdout
     actual = run_program(example, "simulate", *input_arguments, "--steps", 12, "--nodes", 5, "--workers", 2, *options)
     assert actual.stdout == expected
+
+
+def test_check_mode_accepts_the_example(example: str, input_arguments: list[Path]) -> None:
+    # Check mode forks a process per task, which takes up to 10 s per step on a loaded machine.
+    arguments = [example, "reference", *input_arguments, "--steps", 12]
+    assert run_program(*arguments, "--check", timeout_s=4 * TIMEOUT_S).stdout == run_program(*arguments).stdout
 
 
 def test_run_matches_the_reference_while_nodes_are_killed(example: str, input_arguments: list[Path],
