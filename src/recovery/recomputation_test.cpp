@@ -58,7 +58,7 @@ TEST(Recomputation, StepBetweenCommitsIsComparedByItsReductions) {
 
 TEST(Recomputation, VerifiedStepIsTheLastCommit) {
   const Recomputation recomputation{{7}, {{{10}, 3}, {{30}, 10}}};
-  for (const auto [step, expected] : {std::pair(7U, 7U), {9, 7}, {10, 10}, {19, 10}, {25, 20}, {30, 30}})
+  for (const auto& [step, expected] : {std::pair(7U, 7U), {9, 7}, {10, 10}, {19, 10}, {25, 20}, {30, 30}})
     EXPECT_EQ(recomputation.find_verified_step({step}), Step{expected});
 }
 
