@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "simulator/testing/fault_scenario.h"
+#include "simulator/testing/late_node_injector.h"
 
 namespace nudge {
 namespace {
@@ -30,6 +31,7 @@ struct CampaignOptions {
   bool has_kept_steps = false;
   bool is_unattended = false;
   bool has_archive = false;
+  bool has_late_nodes = false;
   std::size_t nodes_per_rack = 0;
 };
 
@@ -49,6 +51,7 @@ int run_seed(const CampaignOptions& options, std::uint64_t seed) {
                                                       : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
   scenario.simulation.cluster.nodes_per_rack = options.nodes_per_rack;
+  if (options.has_late_nodes) scenario.simulation.cluster.node.policy = kDefaultPolicyName;
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
   if (!options.fault_names.empty()) faults.kinds.clear();
@@ -58,7 +61,8 @@ int run_seed(const CampaignOptions& options, std::uint64_t seed) {
     fmt::print(stderr, "{}\n", describe_scenario(scenario));
   }
   try {
-    run_fault_scenario(scenario);
+    LateNodeInjector injector(seed);
+    run_fault_scenario(scenario, options.has_late_nodes ? &injector : nullptr);
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
@@ -122,6 +126,7 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(nudge::list_fault_names()));
   parser.add_flag("--archive", options.has_archive, "Gives every scenario an archive");
+  parser.add_flag("--late-nodes", options.has_late_nodes, "Changes the late and degraded nodes after most commits");
   parser.add_option("--nodes-per-rack", options.nodes_per_rack, "Puts the hosts of every scenario into racks");
   parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
       ->excludes("--fault-count", "--fault-kinds");

@@ -26,7 +26,8 @@ struct Balancer::Decision {
   Step last_step;
   Step survey_step;
   std::optional<SurveyRequest> request;
-  NUDGE_FIELDS(round, map, last_step, survey_step, request)
+  std::set<NodeId> late_nodes;
+  NUDGE_FIELDS(round, map, last_step, survey_step, request, late_nodes)
 };
 
 Balancer::Balancer(BalancerContext context)
@@ -46,6 +47,10 @@ void Balancer::on_view(const ViewPointer& view, const RunSettings& settings) {
   settings_ = settings;
   tree_ = find_tree_position(*view, context_.messenger.get_self());
   planner_.reset();
+  if (tree_.parent) requested_late_nodes_.reset();
+  std::erase_if(late_nodes_, [&](NodeId node) { return !view->find_rank(node); });
+  adopted_late_nodes_ = late_nodes_;
+  is_survey_repeated_ = false;
   measured_step_ = {};
   round_ = 0;
   skipped_round_.reset();
@@ -66,6 +71,7 @@ void Balancer::on_recovery_complete(const std::map<NodeId, NodeId>& substitutes)
   planner_ =
       create_planner(context_.policy_name, {context_.platform, context_.application, view_, settings_.final_step});
   if (!planner_) return send_decision({}, settings_.final_step);
+  adopt_late_nodes();
   TileMap map = context_.table.get_last_map();
   if (!substitutes.empty())
     map.replace_owners([&](NodeId owner) { return substitutes.contains(owner) ? substitutes.at(owner) : owner; });
@@ -85,6 +91,7 @@ void Balancer::send_decision(Plan plan, Step survey_step) {
     decision.request = std::move(plan.request);
     decision.request->commit_interval = settings_.commit_interval;
   }
+  decision.late_nodes = adopted_late_nodes_;
   request_.reset();
   skip_timer_.cancel();
   context_.messenger.send(context_.messenger.get_self(), decision);
@@ -100,10 +107,26 @@ void Balancer::apply_decision(const Decision& decision) {
   surveyed_sample_count_.reset();
   surveys_.close_round(round_ - 1);
   survey_ = {};
+  apply_late_nodes(decision.late_nodes);
   if (decision.survey_step != context_.sampler.get_step()) context_.sampler.begin_sampling(decision.survey_step);
   if (decision.map) table.maps.emplace(table.last_step + 1, *decision.map);
   table.last_step = decision.last_step;
   context_.set_table(std::move(table));
+}
+
+void Balancer::apply_late_nodes(std::set<NodeId> late_nodes) {
+  if (late_nodes == late_nodes_) return;
+  late_nodes_ = std::move(late_nodes);
+  for (const NodeId child : tree_.children) {
+    if (!is_excluded_leaf(child)) surveys_.mark_awaited(child);
+  }
+  context_.on_late_nodes(late_nodes_);
+}
+
+void Balancer::adopt_late_nodes() {
+  if (requested_late_nodes_) adopted_late_nodes_ = *std::exchange(requested_late_nodes_, std::nullopt);
+  std::erase_if(adopted_late_nodes_, [&](NodeId node) { return !view_->find_rank(node); });
+  planner_->set_late_nodes(adopted_late_nodes_);
 }
 
 void Balancer::survey_own_patches() {
@@ -120,10 +143,11 @@ void Balancer::survey_own_patches() {
   const double worker_ratio = static_cast<double>(members[0].worker_count) / members[tree_.rank].worker_count;
   const double new_share =
       samples.empty() ? 0 : static_cast<double>(samples.size()) / static_cast<double>(*surveyed_sample_count_);
-  Survey survey = survey_patches({context_.application, *request_, context_.table.get_last_map(), *layouts_, self,
-                                  view_->get_size(), slowness_ * worker_ratio, members[tree_.rank].is_active(),
-                                  [&](NodeId peer) { return network.is_connected(peer); }},
-                                 samples, new_share * sampler.get_finished_task_seconds());
+  const bool is_active = members[tree_.rank].is_active() && !late_nodes_.contains(self);
+  Survey survey = survey_patches(
+      {context_.application, *request_, context_.table.get_last_map(), *layouts_, self, view_->get_size(),
+       slowness_ * worker_ratio, is_active, [&](NodeId peer) { return network.is_connected(peer); }},
+      samples, new_share * sampler.get_finished_task_seconds());
   survey.spawn_steps = sampler.get_spawn_steps();
   if (layouts_->sample_indices.contains(self))
     survey.costs.emplace_back(network.get_link_estimate(), members[0].worker_count);
@@ -164,16 +188,17 @@ double Balancer::measure_overhead_seconds() {
   return previous_step == Step{} ? 0 : seconds / static_cast<double>(step.value - previous_step.value);
 }
 
-bool Balancer::is_degraded_leaf(NodeId node) const {
+bool Balancer::is_excluded_leaf(NodeId node) const {
   const std::optional<Rank> rank = view_->find_rank(node);
-  return rank && view_->get_members()[*rank].is_degraded() && find_tree_position(*view_, node).children.empty();
+  return rank && (view_->get_members()[*rank].is_degraded() || late_nodes_.contains(node)) &&
+         find_tree_position(*view_, node).children.empty();
 }
 
 bool Balancer::accept_survey(std::uint64_t round, NodeId child, const Survey& survey) {
   count_messages(1);
   if (round != round_ || !request_) return false;
-  // A degraded leaf that has given its patches away must not delay later rounds.
-  if (survey.token_sum == Token{} && is_degraded_leaf(child)) surveys_.mark_silent(child);
+  // A degraded or late leaf that has given its patches away must not delay later rounds.
+  if (survey.token_sum == Token{} && is_excluded_leaf(child)) surveys_.mark_silent(child);
   return true;
 }
 
@@ -183,7 +208,9 @@ void Balancer::evaluate_survey() {
   survey.index_nodes_by_rank(view_->get_size());
   charge_simulated_time(estimate_survey_time(survey.nodes.size(), survey.tiles.size()));
   const Step step = context_.sampler.get_step();
+  if (!is_survey_repeated_) adopt_late_nodes();
   Plan plan = planner_->create_plan(step, std::move(survey), context_.table);
+  is_survey_repeated_ = plan.step_count == 0;
   const Step survey_step = plan.step_count == 0 ? step : context_.table.last_step + plan.step_count;
   send_decision(std::move(plan), survey_step);
 }
@@ -191,6 +218,7 @@ void Balancer::evaluate_survey() {
 void Balancer::skip_survey() {
   // The DeadlockDetector takes every step for progress, so the steps must soon reach the end of the engine's window.
   const Step last_step = context_.table.last_step;
+  is_survey_repeated_ = false;
   const bool is_repeated = std::exchange(skipped_round_, round_ + 1) == round_;
   send_decision(planner_->create_first_plan(context_.table.get_last_map()),
                 last_step + (is_repeated ? settings_.commit_interval : 1));

@@ -26,6 +26,7 @@ struct BalancerContext {
   std::string policy_name;
   /// The node gets no tile that would take the size of its patches above this.
   std::uint64_t memory_budget_bytes = std::numeric_limits<std::uint64_t>::max();
+  std::function<void(const std::set<NodeId>&)> on_late_nodes;  ///< Balancer::get_late_nodes has changed.
 };
 
 /// Each decision names the next step to survey, and lets the nodes run to a little beyond it. So the next decision can
@@ -44,15 +45,23 @@ class Balancer {
   /// The measured ratio of this node's elapsed time to that of a healthy node with the same work, beyond what the CPU
   /// times of its tasks show. Later surveys give it work in inverse proportion.
   void set_slowness(double slowness) { slowness_ = slowness; }
+  /// On the root: the members that should own no tiles and borrow no tasks. The next decision applies this, without
+  /// an epoch.
+  void set_late_nodes(std::set<NodeId> late_nodes) { requested_late_nodes_ = std::move(late_nodes); }
+  /// As of the last decision, which may be of an earlier epoch.
+  [[nodiscard]] const std::set<NodeId>& get_late_nodes() const { return late_nodes_; }
 
  private:
   struct Decision;
 
   void send_decision(Plan plan, Step survey_step);
   void apply_decision(const Decision& decision);
+  void apply_late_nodes(std::set<NodeId> late_nodes);
+  /// On the root: passes the requested set to the planner and the following decisions.
+  void adopt_late_nodes();
   void survey_own_patches();
   [[nodiscard]] double measure_overhead_seconds();
-  [[nodiscard]] bool is_degraded_leaf(NodeId node) const;
+  [[nodiscard]] bool is_excluded_leaf(NodeId node) const;
   [[nodiscard]] bool accept_survey(std::uint64_t round, NodeId child, const Survey& survey);
   /// On the root.
   void evaluate_survey();
@@ -65,6 +74,10 @@ class Balancer {
   TreePosition tree_;
   std::unique_ptr<Planner> planner_;  ///< On the root.
   double slowness_ = 1;
+  std::set<NodeId> late_nodes_;
+  std::optional<std::set<NodeId>> requested_late_nodes_;  ///< On the root, until it is adopted.
+  std::set<NodeId> adopted_late_nodes_;                   ///< On the root.
+  bool is_survey_repeated_ = false;                       ///< Likewise.
   Step measured_step_;
   Duration measured_overhead_{};  ///< Per worker, from an arbitrary origin until `measured_step_`.
   bool has_logged_memory_warning_ = false;

@@ -41,18 +41,26 @@ std::string describe_layout(const TileMap& map) {
 
 LayoutSelector::LayoutSelector(const Application& application, const std::vector<NodeId>& shares)
     : application_(application),
+      share_count_(shares.size()),
       lattices_(list_lattices(application.get_tile_grid(), shares.size())),
       layouts_(application, shares, lattices_),
       saved_seconds_(layouts_.maps.size()) {}
 
 std::optional<TileMap> LayoutSelector::add_observation(const Observation& observation, const TileMap& map) {
-  const auto& [survey, nodes, step_count, step_seconds, min_imbalance] = observation;
+  const auto& [survey, nodes, step_count, step_seconds, min_imbalance, shares] = observation;
   if (survey.layouts.size() != layouts_.maps.size() || survey.task_seconds <= 0) return std::nullopt;
   const auto node_count = static_cast<double>(nodes.size());
   const double regular_peer_count = node_count * kPeersPerDimension * count_dimensions(application_.get_tile_grid());
   const double message_seconds =
       survey.message_seconds / node_count *
       (map.is_compact() ? 1 : std::min(regular_peer_count / std::max(survey.peer_count, 1.0), 1.0));
+
+  // Without the late nodes and the spares, each owner has more than the survey shows, and a lattice has other residues.
+  const double share_ratio = static_cast<double>(share_count_) / static_cast<double>(shares.size());
+  const double min_migration_seconds =
+      shares.size() == share_count_
+          ? 0
+          : std::ranges::max(survey.layouts, {}, &LayoutLoad::migration_seconds).migration_seconds;
 
   double total_speed = 0;
   for (const MoveProblem::Node& node : nodes) total_speed += 1 / node.time_factor;
@@ -63,11 +71,12 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
     const double mean_seconds = survey.layouts[index].seconds / total_speed;
     double max_seconds = 0;
     for (std::size_t sample = 0; sample < seconds.size(); ++sample) {
-      max_seconds = std::max(max_seconds, seconds[sample] * nodes[sample * nodes.size() / seconds.size()].time_factor);
+      max_seconds = std::max(max_seconds,
+                             share_ratio * seconds[sample] * nodes[sample * nodes.size() / seconds.size()].time_factor);
     }
     if (layouts_.maps[index].is_compact()) {
-      max_seconds =
-          mean_seconds * estimate_compact_imbalance(seconds, survey.layouts[index].seconds / node_count, step_count);
+      max_seconds = mean_seconds * estimate_compact_imbalance(
+                                       seconds, survey.layouts[index].seconds / node_count / share_ratio, step_count);
     }
     if (layouts_.maps[index].is_compact() ? map.is_compact() : layouts_.maps[index] == map) continue;
     max_seconds = std::max(max_seconds, min_imbalance * mean_seconds);
@@ -77,7 +86,8 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
         estimate_step_seconds(mean_seconds, max_seconds, estimate_unlendable_share(survey, layouts_.maps[index]));
     const double decay = std::exp(-std::min(step_count / kMemoryStepCount, 0.5));
     const double threshold_seconds =
-        threshold_factor_ * (survey.layouts[index].migration_seconds / node_count + kMinSavedStepCount * step_seconds);
+        threshold_factor_ * (std::max(survey.layouts[index].migration_seconds, min_migration_seconds) / node_count +
+                             kMinSavedStepCount * step_seconds);
     saved_seconds_[index] =
         decay * saved_seconds_[index] + std::min(step_count * saving_seconds, kMaxObservationShare * threshold_seconds);
     const double gain_seconds = saved_seconds_[index] - threshold_seconds;
@@ -89,7 +99,9 @@ std::optional<TileMap> LayoutSelector::add_observation(const Observation& observ
   threshold_factor_ *= 2;
   const double best_saved_seconds = saved_seconds_[*best_index];
   for (double& seconds : saved_seconds_) seconds = std::min(seconds - best_saved_seconds, 0.0);
-  return layouts_.maps[*best_index].is_compact() ? create_balanced_ranges(observation) : layouts_.maps[*best_index];
+  const TileMap& layout = layouts_.maps[*best_index];
+  if (layout.is_compact()) return create_balanced_ranges(observation);
+  return TileMap(choose_lattice(application_.get_tile_grid(), shares.size(), layout.get_lattice().block_side), shares);
 }
 
 double LayoutSelector::estimate_compact_imbalance(const std::vector<float>& seconds, double mean_seconds,

@@ -32,6 +32,8 @@ class LayoutSelector {
     /// Per step under the current map, with the cost of its moves.
     double step_seconds = 0;
     double min_imbalance = 1;  ///< The busiest node's load over the mean that noise causes under any layout.
+    /// Of `nodes`, from list_owner_shares. The layouts of the survey are those of the constructor's shares.
+    const std::vector<NodeId>& shares;
   };
 
   /// `shares` is from list_owner_shares.
@@ -49,6 +51,7 @@ class LayoutSelector {
   [[nodiscard]] TileMap create_balanced_ranges(const Observation& observation) const;
 
   const Application& application_;
+  std::size_t share_count_;
   std::vector<Lattice> lattices_;
   Layouts layouts_;
   std::vector<double> saved_seconds_;          ///< By layout.

@@ -136,10 +136,11 @@ std::vector<NodeId> list_owners(const View& view) {
   return owners;
 }
 
-std::vector<NodeId> list_owner_shares(const View& view) {
+std::vector<NodeId> list_owner_shares(const View& view) { return list_owner_shares(view, list_owners(view)); }
+
+std::vector<NodeId> list_owner_shares(const View& view, const std::vector<NodeId>& owners) {
   constexpr double kMaxRelativeError = 1.0 / 16;
   constexpr double kMaxMeanShareCount = 16;
-  const std::vector<NodeId> owners = list_owners(view);
   std::vector<double> worker_counts;
   worker_counts.reserve(owners.size());
   for (const NodeId owner : owners) worker_counts.push_back(count_workers(view, owner));

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ class Planner {
  public:
   virtual ~Planner() = default;
 
+  /// Members that should own no tiles. A policy may ignore them. Never called between two surveys of the same step.
+  virtual void set_late_nodes(const std::set<NodeId>& /*late_nodes*/) {}
   /// Its `step_count` is ignored.
   [[nodiscard]] virtual Plan create_first_plan(const TileMap& map) = 0;
   /// `survey` is complete, and its nodes are indexed by rank.
@@ -64,6 +67,8 @@ void validate_policy_name(const std::string& name);
 [[nodiscard]] std::vector<NodeId> list_owners(const View& view);
 /// The same with each owner repeated in proportion to its workers, for a TileMap that deals equal shares.
 [[nodiscard]] std::vector<NodeId> list_owner_shares(const View& view);
+/// The same for `owners`, which are some members of `view`.
+[[nodiscard]] std::vector<NodeId> list_owner_shares(const View& view, const std::vector<NodeId>& owners);
 
 [[nodiscard]] std::unique_ptr<Planner> create_tile_planner(const PlannerContext& context);
 

@@ -47,11 +47,12 @@ double SurveySchedule::predict_mesh_lifetime() const {
 }
 
 SurveySchedule::Entry SurveySchedule::choose_next_survey(Step last_step, double step_seconds, double survey_seconds,
-                                                         double unlendable_share) const {
+                                                         double unlendable_share, std::uint64_t max_interval) const {
   const double seconds_per_step = kSurveyTimeShare * step_seconds + periodic_gain_seconds_ / 2;
   const bool is_affordable = survey_seconds < observed_step_count_ * seconds_per_step;
-  const auto interval =
-      static_cast<std::uint64_t>(is_affordable ? std::ceil(survey_seconds / seconds_per_step) : observed_step_count_);
+  const auto interval = std::min(
+      max_interval,
+      static_cast<std::uint64_t>(is_affordable ? std::ceil(survey_seconds / seconds_per_step) : observed_step_count_));
   const std::uint64_t overlap_step_count = std::max<std::uint64_t>(interval / kHistoryLength, 1);
   const Step periodic_step = std::max(surveyed_step_ + interval, last_step + 1);
 

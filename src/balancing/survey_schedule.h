@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <set>
 
 #include "nudge/types.h"
 
 namespace nudge {
+
+inline constexpr std::uint64_t kNoIntervalLimit = std::numeric_limits<std::uint64_t>::max();
 
 /// Costs change gradually or without notice, so periodic surveys follow them while the computation goes on. The set of
 /// patches changes at regular steps, and its new load is known before it runs. If that pays, such a step is surveyed
@@ -31,9 +34,10 @@ class SurveySchedule {
   /// The steps for which the patches of the last survey will probably stay, if it found them changed. Otherwise zero.
   [[nodiscard]] double predict_mesh_lifetime() const;
 
-  /// The nodes may run up to `last_step` already.
+  /// The nodes may run up to `last_step` already. Two surveys are at most `max_interval` steps apart, if the overlap
+  /// allows.
   [[nodiscard]] Entry choose_next_survey(Step last_step, double step_seconds, double survey_seconds,
-                                         double unlendable_share) const;
+                                         double unlendable_share, std::uint64_t max_interval = kNoIntervalLimit) const;
 
  private:
   [[nodiscard]] std::optional<Step> predict_spawn_step(Step last_step) const;

@@ -4,6 +4,7 @@
 
 #include "balancing/layout_selector.h"
 #include "balancing/overhead_calibrator.h"
+#include "balancing/owner_selection.h"
 #include "balancing/planner.h"
 #include "balancing/survey_schedule.h"
 #include "collective/tree.h"
@@ -31,15 +32,23 @@ constexpr std::size_t kTypicalTilesPerNode = 16;
 /// The largest tile, as a share of a node's load. New ranges can be cut finely, since that adds no halo peers.
 constexpr double kMaxLatticeTileShare = 1.0 / 4;
 constexpr double kMaxCompactTileShare = 1.0 / 128;
+/// A change of the late nodes waits for the next survey. So surveys are at most this far apart, unless they would take
+/// more than the given share of the root's elapsed time.
+struct SurveyLimit {
+  double interval_seconds;
+  double time_share;
+};
+constexpr SurveyLimit kLimitWithoutLateNodes{2, 0.005};
+constexpr SurveyLimit kLimitWithLateNodes{1, 0.02};
 
 class TilePlanner final : public Planner {
  public:
   explicit TilePlanner(const PlannerContext& context)
       : context_(context), layout_selector_(context.application, list_owner_shares(*context.view)) {
-    for (const NodeId owner : list_owners(*context.view))
-      nodes_.push_back({.id = owner, .imbalanced_step_count = 0, .rank = context.view->find_rank(owner).value()});
     if (context.view->get_base_step() != Step{}) prediction_error_ = kInitialPredictionError;
   }
+
+  void set_late_nodes(const std::set<NodeId>& late_nodes) override { late_nodes_ = late_nodes; }
 
   Plan create_first_plan(const TileMap& map) override {
     candidate_map_.reset();
@@ -48,10 +57,13 @@ class TilePlanner final : public Planner {
   }
 
   Plan create_plan(Step step, Survey survey, const TileTable& table) override {
-    const TileMap& map = table.get_last_map();
+    const bool is_new_step = std::exchange(surveyed_step_, step) != step;
+    if (is_new_step) update_owners(survey, table.get_last_map());
+    const TileMap map = apply_substitutes(survey, table.get_last_map());
     Plan plan;
-    if (std::exchange(surveyed_step_, step) != step) {
+    if (is_new_step) {
       schedule_.add_survey(step, survey.spawn_steps);
+      measure_step_time();
       observe_loads(survey, map);
       candidate_map_ = select_layout(survey, map);
       if (candidate_map_ && may_exceed_memory_budget(survey)) {
@@ -72,6 +84,7 @@ class TilePlanner final : public Planner {
       }
       plan.map = plan_moves(survey, map);
     }
+    if (!plan.map && !substitutes_.empty()) plan.map = map;
     retry_lost_seconds_ = std::min(retry_lost_seconds_, get_max_lost_seconds() + mean_seconds_ / 2);
     if (survey.task_seconds > 0 && max_seconds_ > 0)
       schedule_.add_gain(unlendable_share_ * std::max(max_seconds_ - get_max_seconds(), 0.0));
@@ -85,8 +98,8 @@ class TilePlanner final : public Planner {
     });
     overhead_factor_ = calibrator_.get_overhead_factor();
     if (!is_refining_initial_mesh()) {
-      const auto next =
-          schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds(), unlendable_share_);
+      const auto next = schedule_.choose_next_survey(table.last_step, mean_seconds_, estimate_survey_seconds(),
+                                                     unlendable_share_, compute_max_survey_interval());
       plan.step_count = next.step_count;
       plan.overlap_step_count = next.overlap_step_count;
     }
@@ -102,6 +115,50 @@ class TilePlanner final : public Planner {
     has_requested_tiles_ = lists_tiles;
     if (lists_tiles) request.max_tile_seconds = get_max_tile_seconds(map);
     return request;
+  }
+
+  /// An owner that stays one keeps the history of its imbalance.
+  void update_owners(const Survey& survey, const TileMap& map) {
+    // Only new ranges take the tiles of an active node without adding halo peers.
+    OwnerSelection selection = select_owners(*context_.view, late_nodes_, survey.nodes, map.is_compact());
+    substitutes_ = std::move(selection.substitutes);
+    const std::vector<MoveProblem::Node> former_nodes = std::exchange(nodes_, {});
+    for (const Rank rank : selection.owner_ranks) {
+      const auto former = std::ranges::lower_bound(former_nodes, rank, {}, &MoveProblem::Node::rank);
+      nodes_.push_back(
+          former != former_nodes.end() && former->rank == rank
+              ? *former
+              : MoveProblem::Node{.id = context_.view->get_id(rank), .imbalanced_step_count = 0, .rank = rank});
+    }
+  }
+
+  /// Changes `survey` as if the substitutes had their tiles already, and returns `map` with that change.
+  [[nodiscard]] TileMap apply_substitutes(Survey& survey, TileMap map) const {
+    if (substitutes_.empty()) return map;
+    std::map<NodeId, NodeId> ids;
+    for (const auto& [rank, substitute] : substitutes_) {
+      survey.nodes[substitute].seconds += std::exchange(survey.nodes[rank].seconds, 0);
+      survey.nodes[substitute].size_bytes += std::exchange(survey.nodes[rank].size_bytes, 0);
+      ids.emplace(context_.view->get_id(rank), context_.view->get_id(substitute));
+    }
+    const auto get_substitute = [&](NodeId owner) { return ids.contains(owner) ? ids.at(owner) : owner; };
+    for (TileLoad& tile : survey.tiles) tile.owner = get_substitute(tile.owner);
+    map.replace_owners(get_substitute);
+    return map;
+  }
+
+  void measure_step_time() {
+    const TimePoint now = context_.platform.clock.get_time();
+    if (survey_time_) elapsed_step_seconds_ = to_seconds(now - *survey_time_) / schedule_.get_step_count();
+    survey_time_ = now;
+  }
+
+  /// In steps.
+  [[nodiscard]] std::uint64_t compute_max_survey_interval() const {
+    if (elapsed_step_seconds_ <= 0) return kNoIntervalLimit;
+    const SurveyLimit limit = late_nodes_.empty() ? kLimitWithoutLateNodes : kLimitWithLateNodes;
+    const double seconds = std::max(limit.interval_seconds, estimate_survey_seconds() / limit.time_share);
+    return static_cast<std::uint64_t>(std::ceil(seconds / elapsed_step_seconds_));
   }
 
   /// The mesh grows before any task has run, so the cost of an imbalance is unknown.
@@ -132,7 +189,7 @@ class TilePlanner final : public Planner {
       loaded_node_count -= load.seconds > 0 ? 1 : 0;
     }
     has_measured_tasks_ |= survey.task_seconds > 0;
-    is_move_required_ = loaded_node_count > 0 || is_refining_initial_mesh();  // The loaded nodes are draining.
+    is_move_required_ = loaded_node_count > 0 || is_refining_initial_mesh();  // The loaded nodes are no owners.
     mean_seconds_ = total_seconds / total_speed;
     max_seconds_ = get_max_seconds();
     const double compact_seconds = survey.message_seconds + survey.layouts.at(0).seconds;
@@ -183,7 +240,10 @@ class TilePlanner final : public Planner {
         std::max(map.is_compact() ? mean_seconds_ + unpredicted_seconds_ : max_seconds_, min_imbalance * mean_seconds_);
     const double step_seconds = estimate_step_seconds(mean_seconds_, max_seconds, unlendable_share_) +
                                 std::exchange(migration_seconds_, 0) / schedule_.get_step_count();
-    return layout_selector_.add_observation({survey, nodes_, schedule_.get_step_count(), step_seconds, min_imbalance},
+    std::vector<NodeId> owners(nodes_.size());
+    std::ranges::transform(nodes_, owners.begin(), &MoveProblem::Node::id);
+    return layout_selector_.add_observation({survey, nodes_, schedule_.get_step_count(), step_seconds, min_imbalance,
+                                             list_owner_shares(*context_.view, owners)},
                                             map);
   }
 
@@ -293,7 +353,11 @@ class TilePlanner final : public Planner {
   std::vector<MoveProblem::Node> nodes_;  ///< After the moves that followed the last survey.
   CostFunction cost_;                     ///< Of the current survey.
   double overhead_factor_ = 1;            ///< Likewise.
+  std::set<NodeId> late_nodes_;
+  std::map<Rank, Rank> substitutes_;  ///< For the surveyed step. See OwnerSelection.
   Step surveyed_step_;
+  std::optional<TimePoint> survey_time_;
+  double elapsed_step_seconds_ = 0;       ///< Between the last two surveys.
   std::optional<TileMap> candidate_map_;  ///< A new layout, while a repeated survey measures its sizes.
   double patches_per_node_ = 0;
   double mean_seconds_ = 0;

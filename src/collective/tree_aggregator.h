@@ -108,6 +108,7 @@ class TreeAggregator {
 
   /// `source` is no longer awaited. With a clock, that lasts only until it reports again.
   void mark_silent(NodeId source) { silent_sources_.insert(source); }
+  void mark_awaited(NodeId source) { silent_sources_.erase(source); }
   /// For rounds that are over. The sources that had no part in them are marked silent.
   void close_rounds_if(const std::function<bool(const Key&)>& predicate) {
     for (auto entry = rounds_.begin(); entry != rounds_.end();) {

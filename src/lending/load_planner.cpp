@@ -20,13 +20,19 @@ void LoadPlanner::on_view(const ViewPointer& view) {
   poll_.on_view(*view);
 }
 
+void LoadPlanner::set_late_nodes(const std::set<NodeId>& late_nodes) {
+  late_nodes_ = late_nodes;
+  for (Group& group : groups_) group.planner.set_late_nodes(late_nodes);
+}
+
 LoadPlanner::Group* LoadPlanner::find_group(Rank rank, const TreePosition& tree) {
   const auto found =
       std::ranges::find_if(groups_, [&](const Group& group) { return group.planner.get_group().contains(rank); });
   if (found != groups_.end()) return &*found;
   const RankRange range = graph_->find_group(rank);
   if (range.begin < tree.rank || range.end > tree.subtree_end) return nullptr;
-  return &groups_.emplace_back(Group{GroupPlanner(*graph_, range), std::vector<MemberLoad>(range.get_size())});
+  return &groups_.emplace_back(
+      Group{GroupPlanner(*graph_, range, late_nodes_), std::vector<MemberLoad>(range.get_size())});
 }
 
 void LoadPlanner::add_loads(const RankedLoads& loads, Step step, const TreePosition& tree) {

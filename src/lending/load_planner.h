@@ -23,6 +23,9 @@ class LoadPlanner final : public LoadExchange {
               Callbacks callbacks);
 
   void on_view(const ViewPointer& view);
+  /// See Balancer::get_late_nodes.
+  void set_late_nodes(const std::set<NodeId>& late_nodes);
+  [[nodiscard]] bool is_late() const { return late_nodes_.contains(self_); }
   /// The run has reached `step`.
   void on_step(Step step) {
     if (is_enabled_) poll_.on_step(step);
@@ -61,6 +64,7 @@ class LoadPlanner final : public LoadExchange {
   Callbacks callbacks_;
   NodeId self_;
   Rank rank_ = 0;
+  std::set<NodeId> late_nodes_;
   std::optional<PartnerGraph> graph_;
   std::vector<Group> groups_;                 ///< At most the own one and the last one.
   std::map<Rank, MemberLoad> relayed_loads_;  ///< Of a group that extends beyond the subtree.

@@ -58,11 +58,17 @@ double compute_capacity_seconds(const PlannedMember& thief, double victim_finish
 
 }  // namespace
 
-GroupPlanner::GroupPlanner(const PartnerGraph& graph, RankRange group)
+GroupPlanner::GroupPlanner(const PartnerGraph& graph, RankRange group, const std::set<NodeId>& late_nodes)
     : roster_(std::span(graph.get_view().get_members()).subspan(group.begin, group.get_size())), group_(group) {
   for (Rank rank = group.begin; rank < group.end; ++rank) {
     for (Rank& partner : partners_.emplace_back(graph.list_partners(rank))) partner -= group.begin;
   }
+  set_late_nodes(late_nodes);
+}
+
+void GroupPlanner::set_late_nodes(const std::set<NodeId>& late_nodes) {
+  may_borrow_.clear();
+  for (const Member& member : roster_) may_borrow_.push_back(member.is_active() && !late_nodes.contains(member.id));
 }
 
 MemberPlans GroupPlanner::plan_loans(std::span<const PredictedLoad> loads) const {
@@ -106,8 +112,8 @@ GroupPlanner::LentSeconds GroupPlanner::compute_lent_seconds(std::span<const Pre
   members.reserve(loads.size());
   for (const PredictedLoad& load : loads) {
     const double rate = std::max(load.slowdown.get_value(), 1.0) / std::max(roster_[members.size()].worker_count, 1U);
-    members.push_back({rate, rate * load.task_seconds.get_value(), load.lendable_seconds.get_value(),
-                       roster_[members.size()].is_active()});
+    members.push_back(
+        {rate, rate * load.task_seconds.get_value(), load.lendable_seconds.get_value(), may_borrow_[members.size()]});
   }
   const double target_seconds = compute_target_seconds(members, loads);
   std::priority_queue<std::pair<double, Rank>> overloaded;

@@ -353,7 +353,7 @@ void LoanScheduler::request_tasks(TimePoint now) {
 }
 
 bool LoanScheduler::may_request() const {
-  return is_active_ && !engine_.is_recovering() && core_.get_queues().count_visits() == 0;
+  return is_active_ && !planner_.is_late() && !engine_.is_recovering() && core_.get_queues().count_visits() == 0;
 }
 
 bool LoanScheduler::is_busy_time_known() {

@@ -132,7 +132,8 @@ class Node::Components final : public ControlObserver {
         engine(context, options.base_light_task_time),
         dispatcher(context, engine),
         balancer({platform, messenger, application, counters, engine.get_sampler(), engine.get_router().get_table(),
-                  std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes}),
+                  std::bind_front(&Engine::set_tile_table, &engine), options.policy, options.memory_budget_bytes,
+                  [this](const std::set<NodeId>& late_nodes) { lender.set_late_nodes(late_nodes); }}),
         fatal_tasks(context, options.recovery_timeouts, options.first_epoch),
         lender(context, engine, get_lending_mode(options.policy), options.audit_fraction,
                std::bind_front(&FatalTaskDetector::add_lost_loans, &fatal_tasks)),
@@ -257,6 +258,8 @@ void Node::add_observer(NodeObserver& observer) { components_->observers.push_ba
 void Node::start() { components_->control->start(*components_); }
 
 void Node::fail_step(Step step, const std::string& reason) { components_->engine.fail_step(step, reason); }
+
+void Node::set_late_nodes(std::set<NodeId> late_nodes) { components_->balancer.set_late_nodes(std::move(late_nodes)); }
 
 Messenger& Node::get_messenger() { return components_->messenger; }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "archive/archive_timeouts.h"
@@ -68,6 +69,8 @@ class Node {
   void start();
   /// See Engine::fail_step.
   void fail_step(Step step, const std::string& reason);
+  /// For fault injection. See Balancer::set_late_nodes.
+  void set_late_nodes(std::set<NodeId> late_nodes);
 
   [[nodiscard]] Messenger& get_messenger();
   [[nodiscard]] ControlPlane& get_control();
