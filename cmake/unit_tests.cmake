@@ -41,6 +41,7 @@ nudge_add_test(recomputed_step_before_its_release fault_campaign ARGUMENTS --kep
 nudge_add_test(prune_rule_of_the_nodes fault_campaign ARGUMENTS --kept-steps --first-seed 150 --seeds 1)
 nudge_add_test(unattended_campaign fault_campaign ARGUMENTS --unattended --seeds 60 --timeout 600)
 nudge_add_test(rack_campaign fault_campaign ARGUMENTS --nodes-per-rack 2 --first-seed 1000 --seeds 100 --timeout 600)
+nudge_add_test(stall_campaign fault_campaign ARGUMENTS --stalls --first-seed 2000 --seeds 100 --timeout 600)
 nudge_add_test(marked_steps_campaign fault_campaign ARGUMENTS --marked-steps --seeds 150 --timeout 600)
 nudge_add_test(paused_stop_campaign fault_campaign ARGUMENTS --paused-stop --seeds 200 --timeout 600)
 nudge_add_test(outage_during_speculative_contributions fault_campaign ARGUMENTS --paused-stop --first-seed 11934 --seeds 1)

@@ -152,6 +152,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [stencil-application](stencil-application.md): a synthetic application that exposes errors.
 - [mpi-peers](mpi-peers.md): a fair MPI code to compare with.
 - [simulator-calibration](simulator-calibration.md): fitting the simulator to real machines.
+- [simulated-stalls](simulated-stalls.md): persistent, uneven host stalls in the simulator.
 - [measured-costs](measured-costs.md): simulating with the task times of a real run.
 - [simulator-scale](simulator-scale.md): 2,000 nodes in one process.
 - [simulated-comparison](simulated-comparison.md): the policies at scale, simulated.

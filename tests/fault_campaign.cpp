@@ -30,6 +30,7 @@ struct CampaignOptions {
   bool has_kept_steps = false;
   bool is_unattended = false;
   bool has_archive = false;
+  bool has_stalls = false;
   std::size_t nodes_per_rack = 0;
 };
 
@@ -49,6 +50,7 @@ int run_seed(const CampaignOptions& options, std::uint64_t seed) {
                                                       : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
   scenario.simulation.cluster.nodes_per_rack = options.nodes_per_rack;
+  if (options.has_stalls) scenario.simulation.cluster.simulator.profile.host_stalls = draw_host_stall_profile(seed);
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
   if (!options.fault_names.empty()) faults.kinds.clear();
@@ -122,6 +124,8 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(nudge::list_fault_names()));
   parser.add_flag("--archive", options.has_archive, "Gives every scenario an archive");
+  parser.add_flag("--stalls", options.has_stalls,
+                  "Gives the machines of every scenario persistent, uneven host stalls");
   parser.add_option("--nodes-per-rack", options.nodes_per_rack, "Puts the hosts of every scenario into racks");
   parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
       ->excludes("--fault-count", "--fault-kinds");

@@ -29,6 +29,7 @@ constexpr std::size_t kMaxDefaultThreadCount = 8;
 /// Clusters with fewer workers in all keep their stored bytes in memory, and so can scrub them.
 constexpr std::size_t kMinDiscardingWorkerCount = 100;
 constexpr double kMaxOutageSeconds = 1e6;
+constexpr double kMaxStallMs = 2000;
 constexpr double kMinOutageRate = 0.001;
 constexpr double kMaxOutageRate = 10000;
 
@@ -46,6 +47,7 @@ struct SimulateOptions {
   std::vector<std::tuple<std::string, std::size_t, double, double>> outages;
   std::vector<std::tuple<std::string, std::size_t, double>> outage_rates;
   std::vector<std::tuple<std::string, double, std::size_t, double, double>> degradations;
+  std::optional<std::tuple<std::size_t, double, double, double, double>> stalling_nodes;
   std::size_t nodes_per_host = 1;
   std::size_t nodes_per_rack = 0;
   double start_skew_s = 0;
@@ -84,6 +86,10 @@ void bind_outage_options(CLI::App& command, SimulateOptions& options) {
       ->type_name("KIND,SEVERITY,NODE,START,DURATION")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command
+      .add_option("--stalling-nodes", options.stalling_nodes, "Random freezes of nodes that change after each period")
+      ->type_name("NODES,PERCENT,MIN_MS,MAX_MS,PERIOD")
+      ->delimiter(',');
   command.add_option("--nodes-per-host", options.nodes_per_host, "Consecutive nodes that share a failure domain")
       ->check(require_integer(1));
   command.add_option("--nodes-per-rack", options.nodes_per_rack, "Consecutive nodes that share a rack; see rack-loss")
@@ -97,7 +103,8 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   command.get_option("--nodes")->required();
   command.get_option("--archive")->description("Simulate an archive; nothing is written to this directory");
   command.add_option("--network", options.network,
-                     "fast (one host), diskless (50 Gbit/s, data in RAM), medium, or slow (1-core virtual machines)");
+                     "fast (one host), diskless (50 Gbit/s, data in RAM), medium, slow (1-core virtual machines), "
+                     "stalling (the same on overcommitted hosts), or stalling-multicore");
   CLI::Option* costs = command.add_option("--kernel-costs", options.kernel_costs_path,
                                           "Task times: the --report of a real run, or a table from --fit-costs");
   command
@@ -147,6 +154,23 @@ std::size_t choose_thread_count(const SimulateOptions& options) {
   return std::clamp<std::size_t>(options.run.node_count / kNodesPerThread, 1, limit);
 }
 
+std::optional<StallRotation> build_stall_rotation(const SimulateOptions& options) {
+  if (!options.stalling_nodes) return std::nullopt;
+  const auto [node_count, percent, min_ms, max_ms, period_s] = *options.stalling_nodes;
+  const auto check_range = [](const char* name, double value, double minimum, double maximum) {
+    const bool is_valid = value >= minimum && value <= maximum;
+    if (!is_valid) throw_error("--stalling-nodes has {} {}, but it must be {} to {}", name, value, minimum, maximum);
+  };
+  check_range("NODES", static_cast<double>(node_count), 1, static_cast<double>(options.run.node_count));
+  check_range("PERCENT", percent, 1, 99);
+  check_range("MIN_MS", min_ms, 0.1, kMaxStallMs);
+  check_range("MAX_MS", max_ms, min_ms, kMaxStallMs);
+  check_range("PERIOD", period_s, 1, kMaxOutageSeconds);
+  return StallRotation{node_count,
+                       build_random_freezes(percent / 100, from_seconds(min_ms / 1000), from_seconds(max_ms / 1000)),
+                       from_seconds(period_s)};
+}
+
 void add_outages(const SimulateOptions& options, SimulationOptions& simulation) {
   const auto check_machine_count = [&](const char* option, const std::string& name, std::size_t machine_count) {
     const std::size_t unit_size = parse_outage_name(name) == OutageKind::kRackLoss ? options.nodes_per_rack : 1;
@@ -182,6 +206,7 @@ void add_outages(const SimulateOptions& options, SimulationOptions& simulation) 
     simulation.degradations.push_back(
         {parse_degradation(kind, severity), node, from_seconds(start_s), from_seconds(duration_s)});
   }
+  simulation.stall_rotation = build_stall_rotation(options);
   simulation.max_start_delay = from_seconds(options.start_skew_s);
   // A recovery reads stored chunks, and only rerouted outages need none.
   const auto needs_recovery = [](const auto& outage) {

@@ -1,5 +1,6 @@
 #include "simulator/degradation.h"
 
+#include <algorithm>
 #include <cmath>
 #include <memory>
 
@@ -12,17 +13,40 @@ using namespace std::chrono_literals;
 
 void freeze_periodically(Simulator& simulator, Machine& machine, const Degradation& degradation,
                          const std::shared_ptr<bool>& is_active) {
-  simulator.schedule(degradation.run_time, [=, &simulator, &machine] {
+  Duration run_time = degradation.run_time;
+  Duration freeze_time = degradation.freeze_time;
+  if (degradation.min_freeze_time > Duration::zero()) {
+    SeededRandom& random = simulator.get_random();
+    freeze_time = random.draw_log_uniform(degradation.min_freeze_time, degradation.freeze_time);
+    const double scale = to_seconds(freeze_time) / to_seconds(degradation.freeze_time);
+    run_time = scale_duration(run_time, scale * random.draw_exponential());
+  }
+  simulator.schedule(run_time, [=, &simulator, &machine] {
     if (!*is_active) return;
     machine.pause();
-    simulator.schedule(degradation.freeze_time, [=, &simulator, &machine] {
+    simulator.schedule(freeze_time, [=, &simulator, &machine] {
       machine.resume();
       freeze_periodically(simulator, machine, degradation, is_active);
     });
   });
 }
 
+/// Degrades the first machines of `order` for one period, and then moves them to its end.
+void rotate_stalls(Simulator& simulator, const StallRotation& rotation, std::vector<MachineIndex> order) {
+  for (std::size_t index = 0; index < rotation.node_count; ++index)
+    simulator.schedule(rotation.period,
+                       degrade_machine(simulator, simulator.get_machine(order[index]), rotation.degradation));
+  std::ranges::rotate(order, order.begin() + static_cast<std::ptrdiff_t>(rotation.node_count));
+  simulator.schedule(rotation.period, [&simulator, rotation, order] { rotate_stalls(simulator, rotation, order); });
+}
+
 }  // namespace
+
+Degradation build_random_freezes(double stalled_fraction, Duration min_freeze_time, Duration max_freeze_time) {
+  return {.run_time = scale_duration(max_freeze_time, (1 - stalled_fraction) / stalled_fraction),
+          .freeze_time = max_freeze_time,
+          .min_freeze_time = min_freeze_time};
+}
 
 Degradation parse_degradation(const std::string& kind, double severity) {
   const auto check_severity = [&](double minimum, double maximum) {
@@ -36,13 +60,14 @@ Degradation parse_degradation(const std::string& kind, double severity) {
   if (kind == "delay") return {.link_delay = scale_duration(1ms, check_severity(0, 1e4))};
   if (kind == "packet-loss") return {.loss_probability = check_severity(0, 100) / 100};
   if (kind == "busy-core") return {.run_time = 3ms, .freeze_time = scale_duration(3ms, check_severity(0, 100))};
+  if (kind == "stalls") return build_random_freezes(check_severity(1, 99) / 100, 10ms, 200ms);
   if (kind == "freezes") {
     const Duration freeze_time = scale_duration(1ms, check_severity(0, 990));
     return {.run_time = 1s - freeze_time, .freeze_time = freeze_time};
   }
   throw_error(
-      "unknown degradation '{}': the valid names are slow-tasks, slow-disk, slow-link, delay, packet-loss, busy-core "
-      "and freezes",
+      "unknown degradation '{}': the valid names are slow-tasks, slow-disk, slow-link, delay, packet-loss, busy-core, "
+      "stalls and freezes",
       kind);
 }
 
@@ -79,6 +104,15 @@ void schedule_degradation(Simulator& simulator, const ScheduledDegradation& sche
     Machine& machine = simulator.get_machine(scheduled.machine);
     simulator.schedule(scheduled.duration, degrade_machine(simulator, machine, scheduled.degradation));
   });
+}
+
+void start_stall_rotation(Simulator& simulator, const StallRotation& rotation) {
+  std::vector<MachineIndex> order(simulator.get_machine_count());
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    order[index] = index;
+    std::swap(order[index], order[simulator.get_random().draw_index(index + 1)]);
+  }
+  rotate_stalls(simulator, rotation, std::move(order));
 }
 
 }  // namespace nudge

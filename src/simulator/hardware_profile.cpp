@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "simulator/host_stalls.h"
 
 namespace nudge {
 namespace {
@@ -56,6 +57,26 @@ HardwareProfile get_slow_profile(std::size_t machine_count) {
   return profile;
 }
 
+/// `slow`, with uneven stalls instead of the even ones and of most late packets.
+HardwareProfile get_stalling_profile(std::size_t machine_count) {
+  HardwareProfile profile = get_slow_profile(machine_count);
+  profile.packet_cpu_time = 550us;
+  profile.stalls = {};
+  profile.host_stalls.emplace();
+  profile.late_packet_probability = 0.05;
+  profile.max_packet_delay = 10ms;
+  return profile;
+}
+
+/// Virtual machines of 8 cores on the same hosts.
+HardwareProfile get_stalling_multicore_profile() {
+  HardwareProfile profile = get_medium_profile();
+  profile.link_bytes_per_second = 294e6;
+  profile.link_cpu_seconds_per_byte = 2e-9;
+  profile.host_stalls = HostStallProfile{.median_ratio = 0.09, .ratio_sigma = 1.35};
+  return profile;
+}
+
 }  // namespace
 
 double HardwareProfile::compute_available_fraction() const {
@@ -63,7 +84,8 @@ double HardwareProfile::compute_available_fraction() const {
   const double exponent = stalls.tail_exponent - 1;
   const double mean_stall_s =
       min_s * (1 + (1 - std::pow(min_s / to_seconds(stalls.max_duration), exponent)) / exponent);
-  return (1 - background_cpu_fraction) / (1 + stalls.count_per_second * mean_stall_s);
+  const double stolen_fraction = host_stalls ? compute_mean_stolen_fraction(*host_stalls) : 0;
+  return (1 - background_cpu_fraction) * (1 - stolen_fraction) / (1 + stalls.count_per_second * mean_stall_s);
 }
 
 HardwareProfile get_hardware_profile(const std::string& name, std::size_t machine_count) {
@@ -71,7 +93,10 @@ HardwareProfile get_hardware_profile(const std::string& name, std::size_t machin
   if (name == "diskless") return get_diskless_profile();
   if (name == "medium") return get_medium_profile();
   if (name == "slow") return get_slow_profile(machine_count);
-  throw_error("unknown network '{}': the valid names are fast, diskless, medium and slow", name);
+  if (name == "stalling") return get_stalling_profile(machine_count);
+  if (name == "stalling-multicore") return get_stalling_multicore_profile();
+  throw_error("unknown network '{}': the valid names are fast, diskless, medium, slow, stalling and stalling-multicore",
+              name);
 }
 
 }  // namespace nudge

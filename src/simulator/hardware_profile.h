@@ -1,6 +1,7 @@
 // What the simulator charges for messages, bytes, writes and jobs.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -27,6 +28,21 @@ struct StallProfile {
   Duration min_duration = std::chrono::microseconds(1100);
   Duration max_duration = std::chrono::milliseconds(24);
   double tail_exponent = 1.2;
+};
+
+/// An overcommitted host stalls each core of a machine at random times. The machine's *ratio* is a core's stalled time
+/// over its remaining time. It is a log-normal variable that changes slowly, and so are the durations. See
+/// journal/simulated-stalls.md.
+struct HostStallProfile {
+  double median_ratio = 0.04;
+  double ratio_sigma = 1.1;
+  double max_ratio = 1.2;
+  /// The ratio's logarithm is the sum of two autoregressive processes of equal variance.
+  std::array<Duration, 2> correlation_times{std::chrono::seconds(50), std::chrono::seconds(600)};
+  Duration median_duration = std::chrono::milliseconds(12);  ///< At a ratio of 1.
+  double duration_exponent = 0.4;                            ///< The median duration is proportional to ratio^this.
+  double duration_sigma = 1;
+  Duration max_duration = std::chrono::milliseconds(500);
 };
 
 /// The defaults are the `fast` profile: processes on one host. CPU times are those of a machine of speed 1, and include
@@ -62,6 +78,7 @@ struct HardwareProfile {
   bool has_lock_contention = false;
   double background_cpu_fraction = 0;  ///< Of each core, taken by other programs.
   StallProfile stalls;
+  std::optional<HostStallProfile> host_stalls;
   double task_slowdown = 1;    ///< A task's CPU time over the time that it charges, which excludes its real arithmetic.
   double speed_ratio = 1;      ///< The default of `simulate --speed-ratio`.
   double speed_variation = 0;  ///< Twice a second, a machine's CPU times change by a random share of up to this much.
@@ -76,7 +93,7 @@ struct HardwareProfile {
   [[nodiscard]] double compute_available_fraction() const;
 };
 
-/// `name` is "fast", "medium" or "slow" (1-core virtual machines). Throws Error otherwise.
+/// `name` is a value of `simulate --network`. Throws Error otherwise.
 [[nodiscard]] HardwareProfile get_hardware_profile(const std::string& name, std::size_t machine_count = 0);
 
 [[nodiscard]] constexpr Duration scale_duration(Duration duration, double factor) {

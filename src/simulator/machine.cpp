@@ -26,7 +26,7 @@ class Machine::Incarnation final : public Process {
         id{owner.random_.draw_bits() | 1U},
         random(owner.random_.draw_bits()),
         cpu(owner.timeline_, owner.simulator_.get_profile(), owner.options_.worker_count, owner.options_.speed,
-            owner.task_slowdown_, random.draw_duration(kMaxClockOffset)),
+            owner.task_slowdown_, random.draw_duration(kMaxClockOffset), owner.host_seed_),
         network(owner.simulator_.get_fabric(), owner.index_, owner.simulator_.get_profile(), cpu, id),
         rerouting_network(std::in_place, cpu, *this, network),
         disk(owner.timeline_, owner.simulator_.get_profile(), cpu, owner.volume_, cpu.get_worker_count()),
@@ -77,6 +77,7 @@ Machine::Machine(Simulator& simulator, const Timeline& timeline, std::string nam
       name_(std::move(name)),
       options_(options),
       index_(simulator.get_fabric().add_port(get_address(), timeline_)),
+      host_seed_(~seed),
       random_(seed) {}
 
 Machine::~Machine() {

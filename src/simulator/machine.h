@@ -98,6 +98,7 @@ class Machine {
   std::string name_;
   MachineOptions options_;
   MachineIndex index_;
+  std::uint64_t host_seed_;
   SeededRandom random_;
   Volume volume_;
   MountState mount_state_ = MountState::kMounted;

@@ -24,6 +24,8 @@ class SeededRandom {
   }
   /// In [0, 1).
   double draw_fraction() { return static_cast<double>(draw_bits() >> 11U) * 0x1p-53; }
+  /// With mean 1.
+  double draw_exponential() { return -std::log(1 - draw_fraction()); }
   bool draw_boolean(double probability) { return probability > 0 && draw_fraction() < probability; }
   /// In [0, maximum].
   Duration draw_duration(Duration maximum) { return Duration(draw_integer(0, maximum.count())); }

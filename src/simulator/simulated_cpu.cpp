@@ -23,13 +23,17 @@ constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 }  // namespace
 
 SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
-                           const double& task_slowdown, Duration clock_offset)
+                           const double& task_slowdown, Duration clock_offset, std::uint64_t host_seed)
     : timeline_(timeline),
       profile_(profile),
       slowdown_(1 / speed),
       task_slowdown_(task_slowdown),
       clock_offset_(clock_offset),
-      workers_(worker_count) {}
+      workers_(worker_count) {
+  if (profile.host_stalls)
+    host_stalls_.emplace(*profile.host_stalls, std::max<std::size_t>(worker_count, 1), host_seed);
+  skip_host_stalls();
+}
 
 TimePoint SimulatedCpu::get_time() const {
   const TimePoint time(timeline_.get_time() + clock_offset_);
@@ -46,10 +50,31 @@ double SimulatedCpu::get_slowdown() const {
 
 Duration SimulatedCpu::draw_stall_interval() {
   if (profile_.stalls.count_per_second == 0) return kMaxDelay;
-  return from_seconds(-std::log(1 - stall_random_.draw_fraction()) / profile_.stalls.count_per_second);
+  return from_seconds(stall_random_.draw_exponential() / profile_.stalls.count_per_second);
+}
+
+void SimulatedCpu::skip_host_stalls() {
+  while (host_stalls_ && host_stalls_->take_stall(timeline_.get_time())) {
+  }
+}
+
+void SimulatedCpu::apply_host_stalls() {
+  if (!host_stalls_ || pause_time_) return;
+  const std::size_t core_count = std::max<std::size_t>(workers_.size(), 1);
+  while (const std::optional<HostStall> stall = host_stalls_->take_stall(timeline_.get_time())) {
+    const auto delay = [&](Duration& time) { time = std::max(time, stall->start_time) + stall->duration; };
+    for (std::size_t index = core_count - 1 - stall->core_index; index < thread_free_times_.size(); index += core_count)
+      delay(thread_free_times_[index]);
+    if (workers_.empty()) continue;
+    Worker& worker = workers_[stall->core_index];
+    delay(worker.busy_until);
+    worker.latest_end_time += stall->duration;
+    if (worker.is_awake) lost_time_ += stall->duration;
+  }
 }
 
 void SimulatedCpu::apply_stalls() {
+  apply_host_stalls();
   const StallProfile& stalls = profile_.stalls;
   while (next_stall_time_ <= timeline_.get_time()) {
     const double factor = std::pow(1 - stall_random_.draw_fraction(), -1 / stalls.tail_exponent);
@@ -138,6 +163,7 @@ std::size_t SimulatedCpu::add_io_thread() {
 }
 
 Duration SimulatedCpu::charge_thread_time(std::size_t thread_index, Duration cpu_time) {
+  apply_host_stalls();
   const Duration duration = scale_duration(cpu_time, get_slowdown());
   const Duration now = timeline_.get_time();
   cpu_time_ += duration;
@@ -166,6 +192,7 @@ WorkerTimes SimulatedCpu::measure_worker_times() const {
 
 void SimulatedCpu::wake_worker() {
   if (awake_count_ == workers_.size()) return;
+  apply_host_stalls();
   const auto worker = std::find_if(workers_.begin(), workers_.end(), [](const Worker& w) { return !w.is_awake; });
   worker->is_awake = true;
   awake_time_offset_ -= timeline_.get_time();
@@ -335,6 +362,7 @@ void SimulatedCpu::stop_execution() {
 }
 
 void SimulatedCpu::pause() {
+  apply_host_stalls();
   if (!pause_time_) pause_time_ = timeline_.get_time();
 }
 
@@ -342,6 +370,7 @@ void SimulatedCpu::resume() {
   if (!pause_time_) return;
   const Duration pause_duration = timeline_.get_time() - *pause_time_;
   pause_time_.reset();
+  skip_host_stalls();
   next_stall_time_ += pause_duration;
   next_stall_time_ += pause_duration;  // A stall during the pause would delay the workers twice.
   for (std::size_t index = 0; index < workers_.size(); ++index) {

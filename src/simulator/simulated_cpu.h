@@ -15,6 +15,7 @@
 #include "simulator/event_queue.h"
 #include "simulator/hardware_profile.h"
 #include "simulator/heap_account.h"
+#include "simulator/host_stalls.h"
 #include "simulator/random.h"
 
 namespace nudge {
@@ -26,9 +27,9 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
  public:
   static constexpr std::size_t kLoopThreadIndex = 0;
 
-  /// `task_slowdown` may change, and must outlive this.
+  /// `task_slowdown` may change, and must outlive this. `host_seed` selects the machine's host stalls.
   SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
-               const double& task_slowdown, Duration clock_offset);
+               const double& task_slowdown, Duration clock_offset, std::uint64_t host_seed);
 
   [[nodiscard]] TimePoint get_time() const override;
   TimerId start_timer(Duration delay, std::function<void()> callback) override;
@@ -105,6 +106,10 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   [[nodiscard]] Duration draw_stall_interval();
   /// Delays the I/O threads and the awake workers by the stalls that have begun. Precedes whatever they execute.
   void apply_stalls();
+  /// The part of apply_stalls for HardwareProfile::host_stalls. Workers have the first cores, and I/O threads the last.
+  void apply_host_stalls();
+  /// Discards the host stalls that have begun, because the process was not running.
+  void skip_host_stalls();
   void schedule_timer(TimerId id, TimePoint deadline);
   void fire_timer(TimerId id);
   void schedule_turn();
@@ -127,6 +132,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   Duration clock_offset_;
   SeededRandom stall_random_{static_cast<std::uint64_t>(clock_offset_.count())};
   Duration next_stall_time_ = timeline_.get_time() + draw_stall_interval();
+  std::optional<HostStallSequence> host_stalls_;
   mutable TimePoint last_reading_;
   Duration cpu_time_{};
   Duration task_cpu_time_{};

@@ -76,6 +76,7 @@ void SimulationRun::start() {
   for (const Outage& outage : options_.outages) outages_.schedule_outage(outage);
   for (const OutageRate& rate : options_.outage_rates) outages_.schedule_random_outages(rate);
   for (const auto& degradation : options_.degradations) schedule_degradation(cluster_.get_simulator(), degradation);
+  if (options_.stall_rotation) start_stall_rotation(cluster_.get_simulator(), *options_.stall_rotation);
 }
 
 void SimulationRun::run_for(Duration duration) {

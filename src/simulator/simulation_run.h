@@ -21,6 +21,7 @@ struct SimulationOptions {
   std::vector<Outage> outages;  ///< Their delays count from the start. All end when the final step is acknowledged.
   std::vector<OutageRate> outage_rates;
   std::vector<ScheduledDegradation> degradations;
+  std::optional<StallRotation> stall_rotation;
   Duration max_start_delay{};  ///< Of the initial nodes.
   std::size_t added_node_count = 0;
   Step added_node_step;  ///< The added nodes start when this step is acknowledged.

@@ -260,6 +260,15 @@ FaultScenario generate_kept_steps_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+HostStallProfile draw_host_stall_profile(std::uint64_t seed) {
+  SeededRandom random(mix_bits(seed + 8));
+  // In a cluster of a few machines, the measured median would rarely give a late one.
+  return {.median_ratio = random.draw_element(std::array{0.01, 0.05, 0.2}),
+          .ratio_sigma = random.draw_element(std::array{1.5, 3.0}),
+          .correlation_times = {random.draw_log_uniform(2s, 50s), random.draw_log_uniform(10s, 600s)},
+          .median_duration = random.draw_log_uniform(10ms, 200ms)};
+}
+
 std::string describe_scenario(const FaultScenario& scenario) {
   const ClusterOptions& cluster = scenario.simulation.cluster;
   const RunSettings& settings = cluster.node.control.settings;

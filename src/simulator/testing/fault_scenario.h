@@ -42,6 +42,9 @@ struct FaultScenario {
 [[nodiscard]] FaultScenario generate_kept_steps_scenario(std::uint64_t seed);
 /// The steps of generate_turnover_scenario, with the faults of run_unattended_job.
 [[nodiscard]] FaultScenario generate_unattended_scenario(std::uint64_t seed);
+/// Host stalls that any scenario can take: rare or frequent, short or long, on few or most machines.
+[[nodiscard]] HostStallProfile draw_host_stall_profile(std::uint64_t seed);
+
 [[nodiscard]] std::string describe_scenario(const FaultScenario& scenario);
 
 /// Runs with all checkers, and `observer` if it is given. Throws Error on a violation, a failure or a stall.
