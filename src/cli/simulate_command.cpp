@@ -104,7 +104,7 @@ void bind_options(CLI::App& command, SimulateOptions& options) {
   command.get_option("--archive")->description("Simulate an archive; nothing is written to this directory");
   command.add_option("--network", options.network,
                      "fast (one host), diskless (50 Gbit/s, data in RAM), medium, slow (1-core virtual machines), "
-                     "stalling (the same on overcommitted hosts), or stalling-multicore");
+                     "stalling (the same on overcommitted hosts), stalling-mild or stalling-multicore");
   CLI::Option* costs = command.add_option("--kernel-costs", options.kernel_costs_path,
                                           "Task times: the --report of a real run, or a table from --fit-costs");
   command

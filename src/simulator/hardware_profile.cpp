@@ -68,6 +68,19 @@ HardwareProfile get_stalling_profile(std::size_t machine_count) {
   return profile;
 }
 
+/// The same machines on another day: fewer of them stall, in bursts of short stalls.
+HardwareProfile get_mildly_stalling_profile(std::size_t machine_count) {
+  HardwareProfile profile = get_stalling_profile(machine_count);
+  profile.packet_cpu_time = 450us;
+  profile.late_packet_probability = 0.01;
+  profile.host_stalls = HostStallProfile{.median_ratio = 0.008,
+                                         .ratio_sigma = 1.6,
+                                         .correlation_times = {5s, 200s},
+                                         .median_duration = 4ms,
+                                         .duration_exponent = 0.1};
+  return profile;
+}
+
 /// Virtual machines of 8 cores on the same hosts.
 HardwareProfile get_stalling_multicore_profile() {
   HardwareProfile profile = get_medium_profile();
@@ -94,9 +107,12 @@ HardwareProfile get_hardware_profile(const std::string& name, std::size_t machin
   if (name == "medium") return get_medium_profile();
   if (name == "slow") return get_slow_profile(machine_count);
   if (name == "stalling") return get_stalling_profile(machine_count);
+  if (name == "stalling-mild") return get_mildly_stalling_profile(machine_count);
   if (name == "stalling-multicore") return get_stalling_multicore_profile();
-  throw_error("unknown network '{}': the valid names are fast, diskless, medium, slow, stalling and stalling-multicore",
-              name);
+  throw_error(
+      "unknown network '{}': the valid names are fast, diskless, medium, slow, stalling, stalling-mild and "
+      "stalling-multicore",
+      name);
 }
 
 }  // namespace nudge
