@@ -37,6 +37,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [loan-price](loan-price.md): what a loan costs a slow node.
 - [link-costs](link-costs.md): measuring the cost of a message and a byte.
 - [degraded-nodes](degraded-nodes.md): taking work from a slow node.
+- [late-nodes](late-nodes.md): selecting the nodes whose stalls delay a phase.
 - [slow-node-epochs](slow-node-epochs.md): lost loans and interrupted handovers.
 - [stealing-policy](stealing-policy.md): the brokered policy of release 0.1.
 - [stealing-rounds](stealing-rounds.md): the cost of that policy's rounds.

@@ -289,6 +289,7 @@ void Reducer::spread_results(ResultsMessage message, NodeId source) {
   std::erase_if(message.results, [this](const ResolvedReduction& result) { return !is_open(result.key); });
   if (message.results.empty()) return;
   if (message.is_from_root) {
+    ++broadcast_count_;
     forward_results(message, source);
     if (message.uses_mirrors != uses_mirrors_) set_mirror_use(message.uses_mirrors);
     const TimePoint now = platform_.clock.get_time();

@@ -67,6 +67,8 @@ class Reducer {
   [[nodiscard]] bool has_result(ReductionKey key) const {
     return results_.contains(key) || step_results_.contains(key);
   }
+  /// The number of times that new results have come from the root. Each ends a wait of all nodes.
+  [[nodiscard]] std::uint64_t get_broadcast_count() const { return broadcast_count_; }
   /// Starts to read the result, and returns true, if it is spilled.
   [[nodiscard]] bool load_result(ReductionKey key) { return step_results_.load_value(key); }
 
@@ -132,6 +134,7 @@ class Reducer {
   LoadPosition spread_load_position_;
   TimePoint result_time_;  ///< Of the last result from the root.
   Duration mean_result_interval_{};
+  std::uint64_t broadcast_count_ = 0;
 };
 
 }  // namespace nudge

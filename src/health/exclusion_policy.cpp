@@ -5,6 +5,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "collective/tree.h"
+
 namespace nudge {
 namespace {
 
@@ -30,10 +32,12 @@ const char* get_resource_name(Resource resource) {
   return kNames.at(static_cast<std::size_t>(resource));
 }
 
-ExclusionPolicy::ExclusionPolicy(const Platform& platform, ControlPlane& control, const HealthTimeouts& timeouts)
+ExclusionPolicy::ExclusionPolicy(const Platform& platform, ControlPlane& control, const HealthTimeouts& timeouts,
+                                 const HealthCallbacks& callbacks)
     : platform_(platform),
       control_(control),
       timeouts_(timeouts),
+      callbacks_(callbacks),
       analyzer_(timeouts),
       request_timer_(platform.clock,
                      [this] { control_.request_slow_resources(view_->get_epoch(), requested_changes_); }) {}
@@ -51,9 +55,14 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
       handover_end_steps_[member.id] = {};  // Writers replace a slow disk, so that delays none.
     }
   }
+  // The balancer keeps a root's last request across epochs, also before it has published that.
+  const bool has_same_root = view_ && view_->get_id(0) == view->get_id(0);
+  selector_.on_view(view, has_same_root ? selector_.get_late_nodes() : callbacks_.get_late_nodes());
   view_ = view;
   analyzer_.set_member_count(view->get_size());
   analyzer_.set_degraded_nodes(degraded_nodes_);
+  progress_ = read_progress();
+  role_stall_seconds_ = unused_capacity_seconds_ = 0;
   requested_changes_.clear();
   request_timer_.cancel();
   indispensable_nodes_.clear();
@@ -61,35 +70,85 @@ void ExclusionPolicy::on_view(const ViewPointer& view) {
   for (const NodeId node : degraded_nodes_) request_change(node, Resource::kNone);
 }
 
-void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples, Step computed_step) {
+void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples) {
+  const Progress start = std::exchange(progress_, read_progress());
   // The work of a recovery is uneven, and is no sign of a slow node.
   if (!requested_changes_.empty() || platform_.clock.get_time() < replay_end_time_) return;
+  exclude_late_role_holders();
+  select_late_nodes(samples, start);
+  analyzer_.set_late_nodes(callbacks_.get_late_nodes());
   exclude_suspects(analyzer_.add_round(samples, estimate_exclusion_seconds()));
   const double seconds = to_seconds(timeouts_.sample_interval);
   const double task_fraction = analyzer_.get_task_fraction();
   uncommitted_overhead_seconds_ += std::max(1 - analyzer_.get_idle_fraction() - task_fraction, 0.0) * seconds;
+  std::vector<NodeId> recovered_nodes;
   for (const NodeId node : degraded_nodes_) {
-    if (samples.contains(node)) count_probe_round(node);
+    if (samples.contains(node) && count_probe_round(node)) recovered_nodes.push_back(node);
   }
+  readmit_nodes(recovered_nodes);
+  check_handovers(progress_.step);
+}
+
+ExclusionPolicy::Progress ExclusionPolicy::read_progress() const {
   // A root without patches computes no step.
-  check_handovers(std::max(computed_step, control_.get_status().get_completed_step()));
+  return {platform_.clock.get_time(),
+          std::max(callbacks_.get_counters().computed_step, control_.get_status().get_completed_step()),
+          callbacks_.get_reduction_count()};
+}
+
+void ExclusionPolicy::select_late_nodes(const std::map<NodeId, WaitSample>& samples, const Progress& start) {
+  const std::uint64_t step_count = std::max(progress_.step, start.step).value - start.step.value;
+  const std::uint64_t phase_count = std::max(step_count, progress_.reduction_count - start.reduction_count);
+  const std::optional<LateNodeDecision> decision =
+      selector_.add_round(samples, to_seconds(progress_.time - start.time), static_cast<double>(phase_count));
+  if (!decision) return;
+  platform_.process.log(LogLevel::kInfo, decision->explanation);
+  callbacks_.set_late_nodes(decision->late_nodes);
+}
+
+bool ExclusionPolicy::has_role(NodeId node) const {
+  return node == control_.get_status().coordinator_id || !find_tree_position(*view_, node).children.empty();
+}
+
+void ExclusionPolicy::exclude_late_role_holders() {
+  std::set<NodeId> excluded_nodes = degraded_nodes_;
+  double max_stalled_fraction = 0;
+  for (const NodeId node : selector_.get_late_nodes()) {
+    if (!get_member(node).is_active() || !selector_.is_outlier(node) || !has_role(node)) continue;
+    excluded_nodes.insert(node);
+    max_stalled_fraction = std::max(max_stalled_fraction, selector_.get_stalled_fraction(node));
+  }
+  role_stall_seconds_ += max_stalled_fraction * to_seconds(timeouts_.sample_interval);
+  // An epoch would discard the survey with which the tiles of the late members move.
+  if (callbacks_.get_late_nodes() != selector_.get_late_nodes()) return;
+  // Half of the price was lost while the members were being measured.
+  if (role_stall_seconds_ < estimate_epoch_seconds() / 2 || !can_exclude(excluded_nodes)) return;
+  for (const NodeId node : excluded_nodes) {
+    if (degraded_nodes_.contains(node)) continue;
+    platform_.process.log(LogLevel::kInfo,
+                          fmt::format("{} stalls for {:.0f}% of the time. Moving its roles to the other nodes",
+                                      get_member(node).name, 100 * selector_.get_stalled_fraction(node)));
+    exclusions_[get_member(node).name] = {.is_for_role = true};
+    request_change(node, Resource::kCpu);
+  }
 }
 
 double ExclusionPolicy::estimate_replay_seconds() const { return kReplayFactor * uncommitted_overhead_seconds_; }
+
+double ExclusionPolicy::estimate_epoch_seconds() const { return kMinExclusionSeconds + estimate_replay_seconds(); }
 
 /// Each current or recent exclusion that no probes have confirmed doubles the price, which ends a cascade.
 double ExclusionPolicy::estimate_exclusion_seconds() const {
   std::set<std::string_view> degraded_names;
   for (const NodeId node : degraded_nodes_) degraded_names.insert(get_member(node).name);
   const auto unconfirmed_count = std::ranges::count_if(exclusions_, [&](const auto& entry) {
-    return entry.second.failed_round_count <= 1 &&
+    return !entry.second.is_for_role && entry.second.failed_round_count <= 1 &&
            (degraded_names.contains(entry.first) || is_recently_readmitted(entry.second));
   });
   const double moved_bytes = kMovedMemoryShare * static_cast<double>(platform_.process.get_peak_rss_bytes());
   const double bytes_per_second = platform_.network.get_link_estimate().bytes_per_second;
   const double move_seconds = bytes_per_second > 0 ? moved_bytes / bytes_per_second : 0;
-  return std::ldexp(kMinExclusionSeconds + move_seconds + estimate_replay_seconds(),
-                    static_cast<int>(unconfirmed_count));
+  return std::ldexp(estimate_epoch_seconds() + move_seconds, static_cast<int>(unconfirmed_count));
 }
 
 bool ExclusionPolicy::is_recently_readmitted(const Exclusion& exclusion) const {
@@ -123,18 +182,32 @@ void ExclusionPolicy::exclude_suspects(const std::vector<Suspect>& suspects) {
   }
 }
 
-void ExclusionPolicy::count_probe_round(NodeId node) {
+bool ExclusionPolicy::count_probe_round(NodeId node) {
   Exclusion& exclusion = exclusions_[get_member(node).name];
   exclusion.required_round_count = std::max(exclusion.required_round_count, kMinProbeRoundCount);
-  if (!analyzer_.has_passed_probes(node)) ++exclusion.failed_round_count;
-  if (handover_end_steps_.contains(node)) return;
-  exclusion.passed_round_count =
-      std::max(exclusion.passed_round_count + (analyzer_.has_passed_probes(node) ? 1 : -kFailedRoundPenalty), 0);
-  if (exclusion.passed_round_count < exclusion.required_round_count) return;
-  platform_.process.log(LogLevel::kInfo,
-                        fmt::format("{} has passed its probes, and gets work again", get_member(node).name));
-  exclusion.readmission_time = platform_.clock.get_time();
-  request_change(node, Resource::kNone);
+  const bool has_passed = analyzer_.has_passed_probes(node);
+  if (!has_passed) ++exclusion.failed_round_count;
+  if (handover_end_steps_.contains(node)) return false;
+  exclusion.passed_round_count = std::clamp(exclusion.passed_round_count + (has_passed ? 1 : -kFailedRoundPenalty), 0,
+                                            exclusion.required_round_count);
+  return exclusion.passed_round_count == exclusion.required_round_count && !selector_.is_outlier(node);
+}
+
+/// Members that were excluded for their roles are many in a large cluster, so they share an epoch, or wait until their
+/// capacity has paid for one.
+void ExclusionPolicy::readmit_nodes(const std::vector<NodeId>& nodes) {
+  unused_capacity_seconds_ +=
+      to_seconds(timeouts_.sample_interval) * static_cast<double>(nodes.size()) / view_->get_size();
+  const auto is_for_role = [this](NodeId node) { return exclusions_.at(get_member(node).name).is_for_role; };
+  if (requested_changes_.empty() && unused_capacity_seconds_ < estimate_epoch_seconds() &&
+      std::ranges::all_of(nodes, is_for_role))
+    return;
+  for (const NodeId node : nodes) {
+    platform_.process.log(LogLevel::kInfo,
+                          fmt::format("{} has passed its probes, and gets work again", get_member(node).name));
+    exclusions_.at(get_member(node).name).readmission_time = platform_.clock.get_time();
+    request_change(node, Resource::kNone);
+  }
 }
 
 void ExclusionPolicy::check_handovers(Step computed_step) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "consensus/replicated_state.h"
+#include "health/health_callbacks.h"
+#include "health/late_node_selector.h"
 #include "health/wait_analysis.h"
 #include "membership/control_plane.h"
 
@@ -11,13 +13,14 @@ namespace nudge {
 
 class ExclusionPolicy {
  public:
-  ExclusionPolicy(const Platform& platform, ControlPlane& control, const HealthTimeouts& timeouts);
+  /// `callbacks` must outlive this.
+  ExclusionPolicy(const Platform& platform, ControlPlane& control, const HealthTimeouts& timeouts,
+                  const HealthCallbacks& callbacks);
 
   void on_view(const ViewPointer& view);
   /// For a commit or a checkpoint.
   void on_durable_step() { uncommitted_overhead_seconds_ = 0; }
-  /// `computed_step` is the root's newest step.
-  void add_round(const std::map<NodeId, WaitSample>& samples, Step computed_step);
+  void add_round(const std::map<NodeId, WaitSample>& samples);
 
  private:
   struct Exclusion {
@@ -25,13 +28,27 @@ class ExclusionPolicy {
     int passed_round_count = 0;  ///< Less a penalty for each failed one.
     int failed_round_count = 0;
     std::optional<TimePoint> readmission_time;
+    bool is_for_role = false;
+  };
+  struct Progress {
+    TimePoint time;
+    Step step;
+    std::uint64_t reduction_count = 0;
   };
 
+  [[nodiscard]] Progress read_progress() const;
   [[nodiscard]] double estimate_replay_seconds() const;
+  [[nodiscard]] double estimate_epoch_seconds() const;
   [[nodiscard]] double estimate_exclusion_seconds() const;
   [[nodiscard]] bool is_recently_readmitted(const Exclusion& exclusion) const;
   void exclude_suspects(const std::vector<Suspect>& suspects);
-  void count_probe_round(NodeId node);
+  void select_late_nodes(const std::map<NodeId, WaitSample>& samples, const Progress& start);
+  /// A late member has no work, but still delays the others as a tree parent or as the coordinator.
+  void exclude_late_role_holders();
+  [[nodiscard]] bool has_role(NodeId node) const;
+  /// Returns true if the node has passed enough rounds.
+  [[nodiscard]] bool count_probe_round(NodeId node);
+  void readmit_nodes(const std::vector<NodeId>& nodes);
   void check_handovers(Step computed_step);
   void request_change(NodeId node, Resource slow_resource);
   /// Whether enough members and failure domains would be active without `excluded_nodes`.
@@ -41,9 +58,14 @@ class ExclusionPolicy {
   const Platform& platform_;
   ControlPlane& control_;
   HealthTimeouts timeouts_;
+  const HealthCallbacks& callbacks_;
   ViewPointer view_;
   std::set<NodeId> degraded_nodes_;
   WaitAnalyzer analyzer_;
+  LateNodeSelector selector_;
+  Progress progress_;                   ///< At the last round.
+  double role_stall_seconds_ = 0;       ///< The stalls of late members with a role, in this epoch.
+  double unused_capacity_seconds_ = 0;  ///< The cluster's time that members ready for readmission would have saved.
   double uncommitted_overhead_seconds_ = 0;       ///< Of the median node.
   TimePoint replay_end_time_;                     ///< Estimated.
   std::map<NodeId, Resource> requested_changes_;  ///< In this epoch.

@@ -38,7 +38,7 @@ HealthMonitor::HealthMonitor(const Platform& platform, Messenger& messenger, Con
       callbacks_(std::move(callbacks)),
       meter_(platform, messenger, timeouts),
       prober_(platform, messenger, meter_, timeouts),
-      policy_(platform, control, timeouts),
+      policy_(platform, control, timeouts, callbacks_),
       sample_timer_(platform.clock, [this] { take_sample(); }) {
   messenger.set_observer(meter_);
   messenger.subscribe<Report>([this](NodeId source, const Report& report) { add_samples(source, report.samples); });
@@ -69,7 +69,7 @@ void HealthMonitor::take_sample() {
                       (platform_.clock.get_time() - epoch_start_time_) % timeouts_.sample_interval);
   if (!awaited_sources_.contains(messenger_.get_self())) forward_samples();
 
-  const std::optional<double> probed_stall_ratio = prober_.take_stall_ratio();
+  const std::optional<double> probed_stall_ratio = prober_.get_preemption_ratio();
   const WaitSample sample = meter_.take_sample(callbacks_.get_counters(), probed_stall_ratio);
   if (!probed_stall_ratio) {
     set_stall_ratio(
@@ -97,7 +97,7 @@ void HealthMonitor::forward_samples() {
   if (view_) remove_ordinary_samples(samples, *view_);
   if (!parent_) {
     charge_simulated_time(kSampleAnalysisTime * std::ssize(samples));
-    return policy_.add_round(samples, callbacks_.get_counters().computed_step);
+    return policy_.add_round(samples);
   }
   // Reductions and commit reports take the same tree, so the report seldom needs a write of its own.
   const auto values = std::views::values(samples);

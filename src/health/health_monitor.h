@@ -1,7 +1,6 @@
 // Samples this node's waits, and carries the samples to the tree root. docs/internals/degraded-nodes.md explains it.
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "health/exclusion_policy.h"
@@ -9,12 +8,6 @@
 #include "storage/storage.h"
 
 namespace nudge {
-
-struct HealthCallbacks {
-  std::function<const NodeCounters&()> get_counters;
-  /// See Balancer::set_slowness.
-  std::function<void(double)> set_slowness;
-};
 
 class HealthMonitor final : public WaitObserver {
  public:

@@ -16,8 +16,6 @@ struct HealthTimeouts {
   Duration echo_interval = std::chrono::milliseconds(40);
   /// The large probe grows while it returns within this time, and shrinks otherwise, so it never delays heartbeats.
   Duration max_echo_time = std::chrono::milliseconds(250);
-  /// The period of the timer whose lateness shows the freezes of a degraded member.
-  Duration lateness_tick = std::chrono::milliseconds(5);
   /// The length of a CPU probe. Several time slices, because the kernel prefers a thread that has slept.
   Duration spin_time = std::chrono::milliseconds(30);
   /// Between two requests for the audits that compare a node's speed with that of its peers.

@@ -53,8 +53,7 @@ NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter
       timeouts_(timeouts),
       large_probe_bytes_(kMinLargeProbeBytes),
       probe_timer_(platform.clock, [this] { send_probe(); }),
-      disk_timer_(platform.clock, [this] { probe_disk(); }),
-      lateness_timer_(platform.clock, [this] { record_timer_lateness(); }) {
+      disk_timer_(platform.clock, [this] { probe_disk(); }) {
   messenger.subscribe<Echo>([this](NodeId source, const Echo& echo) {
     if (!echo.is_reply) return messenger_.send(source, Echo{true, echo.payload});
     probe_timer_.start(timeouts_.echo_interval);
@@ -67,16 +66,14 @@ NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter
 void NodeProber::on_view(const View& view) {
   probe_timer_.cancel();
   disk_timer_.cancel();
-  lateness_timer_.cancel();
   peers_.clear();
   const Rank rank = view.find_rank(messenger_.get_self()).value();
-  if (!view.get_members()[rank].is_degraded()) return;
+  is_degraded_ = view.get_members()[rank].is_degraded();
+  if (!is_degraded_) return;
   for (Rank distance = 1; distance < view.get_size() && peers_.size() < kProbedPeerCount; ++distance) {
     const Member& member = view.get_members()[(rank + distance) % view.get_size()];
     if (member.is_active()) peers_.push_back(member.id);
   }
-  tick_time_ = platform_.clock.get_time();
-  lateness_timer_.start(timeouts_.lateness_tick);
   probe_timer_.start(timeouts_.echo_interval);
   disk_timer_.start(timeouts_.echo_interval);
 }
@@ -86,12 +83,10 @@ void NodeProber::send_probe() {
   // The large probes have a link of their own, where the small ones do not lower their mean delay.
   if (++probe_count_ % kProbesPerCycle != 0)
     return messenger_.send(peers_[(1 + probe_count_ % 2) % peers_.size()], Echo{});
-  record_timer_lateness();
   preemption_ratio_ =
       std::lerp(preemption_ratio_, measure_preemption(platform_.clock, timeouts_.spin_time), kPreemptionWeight);
-  tick_time_ = platform_.clock.get_time();
+  large_probe_time_ = platform_.clock.get_time();
   messenger_.send(peers_.front(), Echo{.payload = create_probe(large_probe_bytes_)});
-  large_probe_time_ = tick_time_;
 }
 
 void NodeProber::probe_disk() {
@@ -99,7 +94,7 @@ void NodeProber::probe_disk() {
   const DiskLoad load = meter_.get_peak_disk_load();
   const double sample_seconds = to_seconds(timeouts_.sample_interval);
   const double writes_per_second = std::clamp(load.write_count / sample_seconds, 1.0, kMaxWritesPerSecond);
-  if (lateness_timer_.is_pending()) disk_timer_.start(from_seconds(1 / writes_per_second));
+  if (is_degraded_) disk_timer_.start(from_seconds(1 / writes_per_second));
   if (std::exchange(is_writing_, true)) return;
   const Buffer probe =
       create_probe(std::clamp(load.size_bytes / sample_seconds / writes_per_second, 1.0, kMaxWriteBytes));
@@ -111,19 +106,8 @@ void NodeProber::probe_disk() {
   });
 }
 
-void NodeProber::record_timer_lateness() {
-  const TimePoint now = platform_.clock.get_time();
-  const Duration interval = now - std::exchange(tick_time_, now);
-  (interval > 2 * timeouts_.lateness_tick ? frozen_time_ : running_time_) += interval;
-  lateness_timer_.start(timeouts_.lateness_tick);
-}
-
-std::optional<double> NodeProber::take_stall_ratio() {
-  if (!lateness_timer_.is_pending()) return std::nullopt;
-  record_timer_lateness();
-  const double freeze_ratio = to_seconds(frozen_time_) / to_seconds(std::max(running_time_, timeouts_.lateness_tick));
-  running_time_ = frozen_time_ = {};
-  return std::max(freeze_ratio, preemption_ratio_);
+std::optional<double> NodeProber::get_preemption_ratio() const {
+  return is_degraded_ ? std::optional(preemption_ratio_) : std::nullopt;
 }
 
 }  // namespace nudge

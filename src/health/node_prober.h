@@ -15,19 +15,19 @@ class NodeProber {
   void on_view(const View& view);
   /// Does nothing while the previous write is unfinished.
   void probe_disk();
-  /// Returns the stalled time per running time since about the previous call, or nothing unless this node is degraded.
-  [[nodiscard]] std::optional<double> take_stall_ratio();
+  /// Returns the preempted time per running time of the recent probes, or nothing unless this node is degraded.
+  [[nodiscard]] std::optional<double> get_preemption_ratio() const;
 
  private:
   struct Echo;
 
   void send_probe();
-  void record_timer_lateness();
 
   const Platform& platform_;
   Messenger& messenger_;
   WaitMeter& meter_;
   HealthTimeouts timeouts_;
+  bool is_degraded_ = false;
   std::vector<NodeId> peers_;
   std::size_t probe_count_ = 0;
   double large_probe_bytes_;
@@ -36,10 +36,6 @@ class NodeProber {
   Timer disk_timer_;
   bool is_writing_ = false;
   double preemption_ratio_ = 0;  ///< A moving average.
-  Timer lateness_timer_;         ///< Finds the freezes between two probes.
-  TimePoint tick_time_;
-  Duration running_time_{};
-  Duration frozen_time_{};
 };
 
 }  // namespace nudge

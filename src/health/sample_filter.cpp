@@ -17,6 +17,7 @@ constexpr std::size_t kMinFilteredSampleCount = 64;
 constexpr double kNotableFactor = 2;
 constexpr std::size_t kHighestValueCount = 4;
 constexpr float kMinNotableTimeFraction = 0.1F;
+constexpr float kMinNotableStalledFraction = 0.02F;
 
 /// `is_relevant` is false if the value cannot matter, however it compares.
 struct SampleValue {
@@ -35,8 +36,10 @@ SampleValue get_link_delay(const WaitSample& sample) {
 }
 
 /// The traffic of a tree parent explains the delays of its links.
-std::array<SampleValue, 6> list_sample_values(const WaitSample& sample) {
+std::array<SampleValue, 7> list_sample_values(const WaitSample& sample) {
+  const auto stalled_fraction = static_cast<float>(sample.stalls.remove_longest_stall().compute_stalled_fraction());
   return {get_delay(sample.cpu),
+          {stalled_fraction, stalled_fraction >= kMinNotableStalledFraction},
           get_delay(sample.disk),
           get_link_delay(sample),
           {sample.storage_idle_fraction, sample.storage_idle_fraction >= kMinNotableTimeFraction},

@@ -105,7 +105,7 @@ void WaitAnalyzer::update_typical_node(const std::map<NodeId, WaitSample>& sampl
   const auto list_values = [&](auto get_value) {
     std::vector<double> values;
     for (const auto& [node, sample] : samples) {
-      if (!degraded_nodes_.contains(node) && is_representative(node, member_count_))
+      if (!degraded_nodes_.contains(node) && !late_nodes_.contains(node) && is_representative(node, member_count_))
         values.push_back(std::invoke(get_value, sample));
     }
     return values;
@@ -264,6 +264,7 @@ std::map<NodeId, double> WaitAnalyzer::estimate_loss_fractions(const std::map<No
                                   ? excess.delay_ratio > kUselessSlowdown
                                   : resource == Resource::kDisk && excess.time_fraction > kSaturatedFraction;
       if (is_useless) idle_fraction = 1;
+      if (!is_useless && excess.time_fraction < kSaturatedFraction && late_nodes_.contains(node)) continue;
       awaited_fraction = std::max(awaited_fraction, std::min(excess.time_fraction, idle_fraction));
     }
     const double work_share =

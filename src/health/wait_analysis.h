@@ -25,6 +25,8 @@ class WaitAnalyzer {
   void set_member_count(std::size_t member_count) { member_count_ = member_count; }
   /// Their samples measure their probes.
   void set_degraded_nodes(std::set<NodeId> nodes);
+  /// They have no work. Their stalls also delay their messages and writes, so only a useless resource counts.
+  void set_late_nodes(std::set<NodeId> nodes) { late_nodes_ = std::move(nodes); }
   /// It may have been evicted for being slow, so one costly round right after its return suffices.
   void add_rejoined_node(NodeId node);
 
@@ -82,6 +84,7 @@ class WaitAnalyzer {
   double round_seconds_;
   std::size_t member_count_ = 0;
   std::set<NodeId> degraded_nodes_;
+  std::set<NodeId> late_nodes_;
   TypicalNode typical_;
   std::map<NodeId, Excesses> excesses_;  ///< Of the last round.
   std::map<NodeId, NodeRecord> records_;

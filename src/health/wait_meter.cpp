@@ -1,6 +1,7 @@
 #include "health/wait_meter.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/median.h"
 
@@ -99,12 +100,24 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
   const double page_fault_fraction = kSecondsPerNewByte * grown_bytes / seconds;
   stall_ratio_ = probed_stall_ratio.value_or(std::max(busy_fraction - running_fraction - page_fault_fraction, 0.0) /
                                              std::max(running_fraction, kMinRunningFraction));
-  const double slowdown = (1 + stall_ratio_) * task_slowdown;
-  sample.cpu = {static_cast<float>(slowdown - 1), static_cast<float>(busy_fraction * (1 - 1 / slowdown))};
+  const double stalled_fraction = record_stalls(start.time == TimePoint{} ? Duration{} : end.time - start.time);
+  const double slowdown = std::max(1 + stall_ratio_, 1 / (1 - stalled_fraction)) * task_slowdown;
+  sample.cpu = {static_cast<float>(slowdown - 1),
+                static_cast<float>(std::max(busy_fraction * (1 - 1 / slowdown), stalled_fraction))};
+  sample.stalls = stall_history_.build_histogram();
 
   sample.disk = take_disk_wait(seconds, probed_stall_ratio.has_value());
   add_link_waits(seconds, sample);
   return sample;
+}
+
+double WaitMeter::record_stalls(Duration round_duration) {
+  constexpr double kMaxStalledFraction = 0.95;
+  const std::vector<Duration> stalls = platform_.process.take_stalls();
+  if (round_duration <= Duration::zero()) return 0;
+  stall_history_.add_round(round_duration, stalls);
+  return std::min(to_seconds(std::reduce(stalls.begin(), stalls.end())) / to_seconds(round_duration),
+                  kMaxStalledFraction);
 }
 
 Wait WaitMeter::take_disk_wait(double seconds, bool is_degraded) {

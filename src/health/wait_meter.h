@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "health/speed_meter.h"
+#include "health/stall_histogram.h"
 
 namespace nudge {
 
@@ -36,8 +37,9 @@ struct WaitSample {
   std::vector<PeerWait> slowest_links;  ///< Incoming.
   float received_bytes_per_second = 0;
   float peak_link_bytes_per_second = 0;  ///< A lower bound of this node's bandwidth, from its recent samples.
+  StallHistogram stalls;                 ///< Of several samples.
   NUDGE_FIELDS(node, idle_fraction, storage_idle_fraction, task_fraction, cpu, disk, received_units_per_second,
-               median_link_delay, slowest_links, received_bytes_per_second, peak_link_bytes_per_second)
+               median_link_delay, slowest_links, received_bytes_per_second, peak_link_bytes_per_second, stalls)
 };
 
 /// The lower median, or 0 if `values` is empty.
@@ -77,7 +79,7 @@ class WaitMeter final : public MessageObserver {
   [[nodiscard]] SpeedMeter& get_speed_meter() { return speed_meter_; }
 
   /// Returns the sample since the previous call. The idle times of `counters` are up to date. A node without tasks
-  /// passes the time for which its probes were stalled, per second that they ran.
+  /// passes the time for which its probes were preempted, per second that they ran.
   WaitSample take_sample(const NodeCounters& counters, std::optional<double> probed_stall_ratio = {});
   /// In the last sample: the time in which a worker had a job but no core, per second that it ran.
   [[nodiscard]] double get_stall_ratio() const { return stall_ratio_; }
@@ -105,6 +107,8 @@ class WaitMeter final : public MessageObserver {
     double received_bytes = 0;
   };
 
+  /// Returns the share of `round_duration` in which the host did not run this process.
+  double record_stalls(Duration round_duration);
   Wait take_disk_wait(double seconds, bool is_degraded);
   void add_link_waits(double seconds, WaitSample& sample);
 
@@ -115,6 +119,7 @@ class WaitMeter final : public MessageObserver {
   Reading start_;
   std::map<NodeId, Peer> peers_;
   double stall_ratio_ = 0;
+  StallHistory stall_history_;
   double peak_link_bytes_per_second_ = 0;
   TransferMeter disk_writes_;
   DiskLoad disk_load_;

@@ -93,7 +93,10 @@ class Node::Components final : public ControlObserver {
             add_callbacks(options.control, options.default_final_step, platform.archive, application, checkpoints))),
         health(platform, messenger, *control, options.health_timeouts,
                {.get_counters = [this]() -> const NodeCounters& { return update_counters(); },
-                .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); }}),
+                .set_slowness = [this](double slowness) { balancer.set_slowness(slowness); },
+                .get_reduction_count = [this] { return engine.get_reducer().get_broadcast_count(); },
+                .get_late_nodes = [this] { return balancer.get_late_nodes(); },
+                .set_late_nodes = [this](const std::set<NodeId>& nodes) { balancer.set_late_nodes(nodes); }}),
         storage(create_storage(
             platform, messenger, *control, counters,
             {.on_congestion_change = [this] { engine.open_window(); },

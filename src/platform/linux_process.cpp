@@ -62,6 +62,11 @@ std::uint64_t LinuxProcess::get_peak_rss_bytes() const {
   return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
 }
 
+std::vector<Duration> LinuxProcess::take_stalls() {
+  if (!stall_probe_) stall_probe_.emplace();
+  return stall_probe_->take_stalls();
+}
+
 void LinuxProcess::log(LogLevel level, const std::string& message) {
   if (logger_ == nullptr || level < log_level_) return;
   if (has_other_hard_link(log_file_)) unshare_log_file();

@@ -3,11 +3,13 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <random>
 #include <string>
 
 #include "platform/event_loop.h"
 #include "platform/platform.h"
+#include "platform/stall_probe.h"
 
 namespace spdlog {
 class logger;  // NOLINT(readability-identifier-naming)
@@ -37,6 +39,7 @@ class LinuxProcess final : public Process {
   [[nodiscard]] std::uint64_t generate_random() override { return random_generator_(); }
   [[nodiscard]] Duration get_cpu_time() const override;
   [[nodiscard]] std::uint64_t get_peak_rss_bytes() const override;
+  [[nodiscard]] std::vector<Duration> take_stalls() override;
   void log(LogLevel level, const std::string& message) override;
   void restart() override;
   void exit(ExitCode code, const std::string& reason) override;
@@ -56,6 +59,7 @@ class LinuxProcess final : public Process {
   std::shared_ptr<spdlog::logger> logger_;
   LogLevel log_level_;
   HostOutcome outcome_;
+  std::optional<StallProbe> stall_probe_;
 };
 
 }  // namespace nudge

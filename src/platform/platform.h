@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "platform/clock.h"
 #include "platform/disk.h"
@@ -34,6 +35,9 @@ class Process {
   /// Of all threads since this incarnation started.
   [[nodiscard]] virtual Duration get_cpu_time() const = 0;
   [[nodiscard]] virtual std::uint64_t get_peak_rss_bytes() const = 0;
+  /// Returns the durations of the intervals since the previous call in which the host did not run this process, whether
+  /// it had work or not. The first call starts the measurement.
+  [[nodiscard]] virtual std::vector<Duration> take_stalls() = 0;
   virtual void log(LogLevel level, const std::string& message) = 0;
 
   /// After the current callback, drops all soft state and starts a new incarnation on the same disk and address.

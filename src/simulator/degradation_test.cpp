@@ -41,6 +41,7 @@ class DegradedClusterTest : public testing::Test {
     workload.mesh.patch_cells = 16;
     workload.mesh.fields = 1;
     workload.cost.min_ms = workload.cost.max_ms = task_ms;
+    if (has_reductions_) workload.steps.dt_reduction = stencil::DtReduction::kEveryStep;
     application_ = stencil::create_application(workload, node_count);
     ClusterOptions options{.node_count = node_count, .nodes_per_failure_domain = nodes_per_failure_domain};
     options.node.control.settings = {.final_step = Step{100'000}, .keep_last = keep_last_};
@@ -115,6 +116,7 @@ class DegradedClusterTest : public testing::Test {
 
   std::uint64_t keep_last_ = 2;
   std::uint64_t seed_ = 0;
+  bool has_reductions_ = false;
   std::shared_ptr<const Application> application_;
   std::unique_ptr<SimulatedCluster> cluster_;
 };
@@ -307,6 +309,36 @@ TEST_F(DegradedClusterTest, RepairedNodeGetsItsWorkBack) {
   get_simulator().run_for(40s);
   EXPECT_FALSE(get_member(2).is_degraded());
   EXPECT_GT(measure_task_share(2, 10), 0.8 * healthy_share);
+  EXPECT_EQ(get_epoch(), first_epoch + 2);
+}
+
+TEST_F(DegradedClusterTest, StallingNodeLosesItsWorkWithinSecondsAndGetsItBackWithoutAnEpoch) {
+  has_reductions_ = true;
+  start_cluster(8);
+  const Epoch first_epoch = get_epoch();
+  const MachineIndex index = cluster_->find_coordinator() == 5U ? 6 : 5;
+  const double healthy_share = measure_task_share(index, 10);
+  const auto repair_node = degrade_node(index, build_random_freezes(0.3, 10ms, 200ms));
+  get_simulator().run_for(6s);
+  EXPECT_EQ(measure_task_share(index, 200), 0);
+  repair_node();
+  get_simulator().run_for(20s);
+  EXPECT_GT(measure_task_share(index, 10), 0.8 * healthy_share);
+  EXPECT_EQ(get_epoch(), first_epoch);
+}
+
+TEST_F(DegradedClusterTest, StallingRootLosesItsRoleWithinSeconds) {
+  has_reductions_ = true;
+  start_cluster(8);
+  const Epoch first_epoch = get_epoch();
+  const auto repair_node = degrade_node(0, build_random_freezes(0.3, 10ms, 200ms));
+  get_simulator().run_for(6s);
+  EXPECT_TRUE(get_member(0).is_degraded());
+  get_simulator().run_for(20s);
+  EXPECT_EQ(get_epoch(), first_epoch + 1);
+  repair_node();
+  get_simulator().run_for(40s);
+  EXPECT_GT(measure_task_share(0, 10), 0.1);
   EXPECT_EQ(get_epoch(), first_epoch + 2);
 }
 

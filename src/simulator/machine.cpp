@@ -38,6 +38,7 @@ class Machine::Incarnation final : public Process {
   [[nodiscard]] std::uint64_t generate_random() override { return random.draw_bits(); }
   [[nodiscard]] Duration get_cpu_time() const override { return cpu.get_cpu_time(); }
   [[nodiscard]] std::uint64_t get_peak_rss_bytes() const override { return cpu.get_heap_account().get_peak_bytes(); }
+  [[nodiscard]] std::vector<Duration> take_stalls() override { return cpu.take_stalls(); }
   void log(LogLevel level, const std::string& message) override {
     machine.simulator_.log(level, machine.timeline_.get_time(), machine.name_, message);
   }

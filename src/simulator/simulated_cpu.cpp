@@ -62,6 +62,7 @@ void SimulatedCpu::apply_host_stalls() {
   if (!host_stalls_ || pause_time_) return;
   const std::size_t core_count = std::max<std::size_t>(workers_.size(), 1);
   while (const std::optional<HostStall> stall = host_stalls_->take_stall(timeline_.get_time())) {
+    if (recorded_stalls_ && stall->core_index == core_count - 1) recorded_stalls_->push_back(stall->duration);
     const auto delay = [&](Duration& time) { time = std::max(time, stall->start_time) + stall->duration; };
     for (std::size_t index = core_count - 1 - stall->core_index; index < thread_free_times_.size(); index += core_count)
       delay(thread_free_times_[index]);
@@ -361,6 +362,11 @@ void SimulatedCpu::stop_execution() {
   std::exchange(timers_, {});  // Destroying a callback may cancel a timer, so the member is emptied first.
 }
 
+std::vector<Duration> SimulatedCpu::take_stalls() {
+  apply_host_stalls();
+  return std::exchange(recorded_stalls_, std::vector<Duration>()).value_or(std::vector<Duration>());
+}
+
 void SimulatedCpu::pause() {
   apply_host_stalls();
   if (!pause_time_) pause_time_ = timeline_.get_time();
@@ -373,6 +379,7 @@ void SimulatedCpu::resume() {
   skip_host_stalls();
   next_stall_time_ += pause_duration;
   next_stall_time_ += pause_duration;  // A stall during the pause would delay the workers twice.
+  if (recorded_stalls_) recorded_stalls_->push_back(pause_duration);
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (workers_[index].is_awake) workers_[index].busy_until += pause_duration;
     if (std::exchange(workers_[index].is_suspended, false)) schedule_worker(index);

@@ -71,6 +71,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   [[nodiscard]] bool is_executing() const { return is_executing_; }
   void pause();
   void resume();
+  /// See Process::take_stalls.
+  [[nodiscard]] std::vector<Duration> take_stalls();
   [[nodiscard]] bool is_paused() const { return pause_time_.has_value(); }
   /// Advances the monotonic clock, so that pending timers fire early.
   void jump_clock(Duration distance);
@@ -136,6 +138,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   mutable TimePoint last_reading_;
   Duration cpu_time_{};
   Duration task_cpu_time_{};
+  std::optional<std::vector<Duration>> recorded_stalls_;  ///< From the first call of take_stalls on.
   Duration longest_callback_time_{};
   Duration awake_time_offset_{};  ///< The times at which workers fell asleep, less those at which they woke.
   Duration lost_time_{};
