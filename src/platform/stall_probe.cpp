@@ -27,13 +27,6 @@ constexpr std::size_t kMaxRecordedStallCount = 1024;
 constexpr Duration kStealReadingInterval = std::chrono::milliseconds(500);
 constexpr Duration kShortStallDuration = std::chrono::milliseconds(10);
 
-Duration read_steal_time() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return {};
-  std::ifstream file("/proc/stat");
-  return parse_steal_time(file, cores);
-}
-
 }  // namespace
 
 Duration parse_steal_time(std::istream& statistics, const cpu_set_t& cores) {
@@ -47,6 +40,13 @@ Duration parse_steal_time(std::istream& statistics, const cpu_set_t& cores) {
     if (CPU_ISSET(values.front(), &cores)) tick_count += static_cast<double>(values.back());
   }
   return from_seconds(tick_count / static_cast<double>(sysconf(_SC_CLK_TCK) * CPU_COUNT(&cores)));
+}
+
+Duration read_steal_time() {
+  cpu_set_t cores;
+  if (sched_getaffinity(getpid(), sizeof(cores), &cores) != 0) return {};
+  std::ifstream file("/proc/stat");
+  return parse_steal_time(file, cores);
 }
 
 StallProbe::StallProbe() {

@@ -14,6 +14,8 @@ namespace nudge {
 
 /// Returns the mean over `cores` of the time that the hypervisor has taken, from the text of /proc/stat.
 [[nodiscard]] Duration parse_steal_time(std::istream& statistics, const cpu_set_t& cores);
+/// The same for the cores of this process, also on a thread that is bound to one of them.
+[[nodiscard]] Duration read_steal_time();
 
 /// A thread that sleeps for a fixed interval, and records its late wake-ups. It takes no lock of the node, and preempts
 /// the workers. So it finds signals, CPU quotas and a hypervisor's stalls, but not the node's own long callbacks.

@@ -95,8 +95,8 @@ struct alignas(2 * kCacheLineBytes) ThreadExecutor::Worker final : Waker {
   std::atomic<std::uint64_t> progress_count = 0;
 };
 
-ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count)
-    : loop_(loop), monitor_(worker_count), sleeping_count_(worker_count) {
+ThreadExecutor::ThreadExecutor(EventLoop& loop, std::size_t worker_count, StealMonitor::ReadFunction read_time)
+    : loop_(loop), monitor_(worker_count), steal_monitor_(std::move(read_time)), sleeping_count_(worker_count) {
   if (worker_count > 1) loop.get_lock().set_max_spin_time(kMaxLockSpinTime);
   for (std::size_t index = 0; index < worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(index));
@@ -153,6 +153,9 @@ void ThreadExecutor::block_worker(std::function<void(ResumeFunction)> request) {
   if (const std::string error = result.get(); !error.empty()) throw Error(error);
 }
 
+// On a contended host, polling prolongs the stalls of the whole virtual machine. See journal/stalled-threads.md.
+bool ThreadExecutor::may_poll() { return processors_.size() > 1 && !steal_monitor_.check_contention(loop_.get_time()); }
+
 bool ThreadExecutor::is_active() const { return !loop_.is_stopped() && !CrashReporter::has_crashed(); }
 
 std::optional<std::uint64_t> ThreadExecutor::get_progress_count(std::size_t worker_index) const {
@@ -208,7 +211,7 @@ void ThreadExecutor::run_worker(Worker& worker) {
       monitor_.record_wake_up(worker.index);
       run_jobs(worker, buffer_cache);
       monitor_.record_sleep(worker.index);
-      if (processors_.size() > 1) loop_.add_polling_time(worker.poll_for_wake_up());
+      if (may_poll()) loop_.add_polling_time(worker.poll_for_wake_up());
     }
   } catch (...) {
     loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });

@@ -11,6 +11,8 @@
 #include "platform/event_loop.h"
 #include "platform/executor.h"
 #include "platform/polling_lock.h"
+#include "platform/stall_probe.h"
+#include "platform/steal_monitor.h"
 #include "platform/thread_monitor.h"
 
 namespace nudge {
@@ -19,7 +21,7 @@ inline constexpr const char* kWorkerThreadName = "nudge-worker";
 
 class ThreadExecutor final : public Executor {
  public:
-  ThreadExecutor(EventLoop& loop, std::size_t worker_count);
+  ThreadExecutor(EventLoop& loop, std::size_t worker_count, StealMonitor::ReadFunction read_time = read_steal_time);
   ~ThreadExecutor() override;
 
   [[nodiscard]] std::size_t get_worker_count() const override { return workers_.size(); }
@@ -58,11 +60,14 @@ class ThreadExecutor final : public Executor {
   [[nodiscard]] Job* acquire_job(Worker& worker, std::optional<Duration> cpu_time);
   /// Returns false if the worker has been woken already.
   bool cancel_sleep(Worker& worker);
+  /// True if the worker has a core to itself, so that polling costs no other thread anything.
+  [[nodiscard]] bool may_poll();
   [[nodiscard]] bool is_active() const;
   void stop_workers();
 
   EventLoop& loop_;
   ThreadMonitor monitor_;
+  StealMonitor steal_monitor_;
   JobSource* source_ = nullptr;
   std::atomic<CallListener*> call_listener_ = nullptr;
   std::vector<unsigned> processors_;

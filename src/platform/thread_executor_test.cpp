@@ -2,6 +2,7 @@
 #include "platform/thread_executor.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <future>
 
@@ -71,6 +72,41 @@ class BusyLockSource final : public SingleJobSource {
   std::promise<void> callback_start_;
   bool has_run_during_callback_ = false;
 };
+
+/// Has no jobs, and wakes a pinned worker again and again.
+class EmptyJobSource final : public JobSource {
+ public:
+  /// Returns the time for which the workers poll after the second reading of the stolen time.
+  static Duration measure_polling_time(Duration steal_time_per_reading) {
+    EventLoop loop;
+    std::atomic<int> reading_count = 0;
+    ThreadExecutor executor(loop, 2, [&] { return ++reading_count * steal_time_per_reading; });
+    EmptyJobSource source;
+    executor.set_job_source(source);
+    const auto core = static_cast<unsigned>(sched_getcpu());
+    executor.set_processors({core, core});
+    std::optional<Duration> initial_time;
+    Timer timer(loop, [&] {
+      if (reading_count >= 3 && !initial_time) initial_time = loop.get_polling_time();
+      if (reading_count >= 4) return loop.stop();
+      executor.wake_worker();
+      timer.start(std::chrono::milliseconds(10));
+    });
+    timer.start({});
+    loop.start_timer(kTestTimeout, [&] { loop.stop(); });
+    executor.run_with_loop();
+    return loop.get_polling_time() - initial_time.value();
+  }
+
+ private:
+  void complete_job(std::size_t /*worker_index*/, Duration /*cpu_time*/) override {}
+  [[nodiscard]] Job* acquire_job(std::size_t /*worker_index*/) override { return nullptr; }
+};
+
+TEST(ThreadExecutorTest, PinnedWorkerPollsOnlyWhileNoTimeIsStolen) {
+  EXPECT_GT(EmptyJobSource::measure_polling_time({}), Duration{});
+  EXPECT_EQ(EmptyJobSource::measure_polling_time(kTestTimeout), Duration{});
+}
 
 TEST(ThreadExecutorTest, WorkerLooksForAJobAgainOnceItCountsAsSleeping) {
   LateJobSource source;
