@@ -50,6 +50,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [transport](transport.md): one TCP connection with priority lanes.
 - [shared-memory](shared-memory.md): links between the nodes of one host.
 - [link-threads](link-threads.md): threads and connections for the copies.
+- [stalled-threads](stalled-threads.md): polling and hand-overs on a host that steals cores.
 - [rerouting](rerouting.md): relaying around broken links.
 - [slow-links](slow-links.md): late transfers between separate machines.
 - [message-counts](message-counts.md): sending fewer messages per step.
