@@ -11,6 +11,10 @@ namespace {
 constexpr double kNoiseRatio = 1e-13;
 /// The relative rounding error of a bound. Without it, the extrema of u and 1 - u would need different slopes.
 constexpr double kBoundTolerance = 0x1p-49;
+/// The ratios of the relative roughness above which a component that changes sign, or any component, is limited apart
+/// from smoother ones. A term of the energy of a gas makes that rough too, unless the term is small.
+constexpr double kMinSignedRoughnessRatio = 8;
+constexpr double kMinRoughnessRatio = 50;
 
 struct CoupledComponent {
   CellReconstruction* cell;
@@ -151,9 +155,78 @@ void limit_group(std::span<CoupledComponent> group, int slot_count, const ChildW
   });
 }
 
+/// The largest second difference.
+double compute_roughness(const CellReconstruction& cell) {
+  double roughness = 0;
+  for (const auto [lower, upper] : cell.differences) roughness = std::max(roughness, std::abs(upper - lower));
+  for (const double term : cell.cross) roughness = std::max(roughness, 16 * std::abs(term));
+  return roughness;
+}
+
+/// A component with its own limiter's result, and what decides whether it can return to that.
+struct RankedComponent {
+  CoupledComponent component;
+  CellReconstruction separate;
+  double roughness = compute_roughness(separate);
+  ComponentTraits traits;
+
+  [[nodiscard]] double get_relative_roughness() const { return roughness / component.magnitude; }
+  /// True if the common limiter has changed a slope by more than second-order terms can.
+  [[nodiscard]] bool is_flattened() const {
+    return !std::ranges::equal(component.cell->slopes, separate.slopes, [this](double common, double own) {
+      return std::abs(common - own) <= roughness;
+    });
+  }
+};
+
+/// Limits `components` again, with the independent ones apart from all that are much smoother.
+void limit_by_roughness(std::vector<RankedComponent>& components, int slot_count, const ChildWeights* weights) {
+  double max_unsigned_roughness = 0;
+  for (const RankedComponent& ranked : components) {
+    *ranked.component.cell = ranked.separate;
+    if (!ranked.traits.changes_sign)
+      max_unsigned_roughness = std::max(max_unsigned_roughness, ranked.get_relative_roughness());
+  }
+  std::erase_if(components, [=](const RankedComponent& ranked) {
+    return ranked.traits.changes_sign && ranked.traits.is_independent &&
+           ranked.get_relative_roughness() >= kMinSignedRoughnessRatio * max_unsigned_roughness;
+  });
+  std::ranges::sort(components, std::greater{}, &RankedComponent::get_relative_roughness);
+  thread_local std::vector<CoupledComponent> group;
+  group.clear();
+  bool are_independent = true;
+  for (auto ranked = components.begin(); ranked != components.end(); ++ranked) {
+    group.push_back(ranked->component);
+    are_independent = are_independent && ranked->traits.is_independent;
+    const bool is_group_end =
+        ranked + 1 == components.end() ||
+        (are_independent && ranked->get_relative_roughness() > kMinRoughnessRatio * ranked[1].get_relative_roughness());
+    if (!is_group_end) continue;
+    if (group.size() > 1) limit_group(group, slot_count, weights);
+    group.clear();
+  }
+}
+
 }  // namespace
 
-void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights) {
+void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights,
+                               const std::function<std::span<const ComponentTraits>()>& get_traits) {
+  const auto limit_similar_magnitudes = [&](std::span<CoupledComponent> group) {
+    thread_local std::vector<RankedComponent> ranked;
+    ranked.clear();
+    for (const CoupledComponent& component : group) ranked.push_back({component, *component.cell});
+    limit_group(group, slot_count, weights);
+    if (std::ranges::none_of(ranked, &RankedComponent::is_flattened)) return;
+    const std::span<const ComponentTraits> traits = get_traits();
+    if (std::ranges::none_of(traits, &ComponentTraits::is_independent)) return;
+    thread_local std::vector<CellReconstruction> common;
+    common.assign(components.begin(), components.end());
+    for (RankedComponent& entry : ranked) entry.traits = traits[entry.component.cell - components.data()];
+    limit_by_roughness(ranked, slot_count, weights);
+    // A momentum must not keep its slope beside a flat energy.
+    if (std::ranges::none_of(ranked, &RankedComponent::is_flattened)) return;
+    std::ranges::copy(common, components.begin());
+  };
   thread_local std::vector<CoupledComponent> coupled;
   coupled.clear();
   for (CellReconstruction& cell : components) {
@@ -171,7 +244,7 @@ void limit_components_together(std::span<CellReconstruction> components, int slo
   std::ranges::sort(coupled, {}, &CoupledComponent::magnitude);
   for (std::size_t first = 0, end = 1; end <= coupled.size(); ++end) {
     if (end < coupled.size() && coupled[end - 1].magnitude >= kNoiseRatio * coupled[end].magnitude) continue;
-    if (end - first > 1) limit_group(std::span(coupled).subspan(first, end - first), slot_count, weights);
+    if (end - first > 1) limit_similar_magnitudes(std::span(coupled).subspan(first, end - first));
     first = end;
   }
 }

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 
+#include "mesh/component_dependence.h"
 #include "mesh/value_range.h"
 #include "mesh/volume_weights.h"
 
@@ -46,7 +48,9 @@ struct CellReconstruction {
 
 /// Replaces the slopes and mixed terms of the components of one cell by ones that keep all bounds to rounding, and are
 /// the same linear function of the neighbors for all components. The children then satisfy every linear relation that
-/// holds between the components of the coarse cells.
-void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights);
+/// holds between the components of the coarse cells. If that flattens a component, those that are independent by
+/// get_traits(), which may be empty, are limited apart from much smoother ones.
+void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights,
+                               const std::function<std::span<const ComponentTraits>()>& get_traits);
 
 }  // namespace nudge::mesh

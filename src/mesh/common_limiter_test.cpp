@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "mesh/testing/profiles.h"
+#include <numbers>
+
+#include "mesh/testing/cell_visits.h"
 
 namespace nudge::mesh {
 namespace {
@@ -35,6 +37,88 @@ std::vector<double> refine_rough_components(bool is_separate, bool is_related) {
 TEST(CommonLimiter, LeavesUnrelatedComponentsAlone) {
   const bool is_separate = refine_rough_components(false, false) == refine_rough_components(true, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_separate), "is_separate");
+}
+
+struct WaveErrors {
+  double max_error = 0;
+  double mean_error = 0;
+};
+
+/// Of the cells and ghost cells of a wave around `wave_mean`, beside three components of noise around `noise_mean`.
+WaveErrors measure_wave_beside_noise(int cell_count, double wave_mean, double noise_mean) {
+  const auto get_wave = [=](const Point& point) {
+    return wave_mean + std::sin(2 * std::numbers::pi * (point[0] + point[1]));
+  };
+  const RegriddedProfile setup{
+      .mesh = {.root_patches = {cell_count / 8, cell_count / 8}, .patch_cells = 8, .max_level = 1},
+      .options = {.halo_width = 2, .component_count = 4},
+      .profile =
+          [=](const Point& center, const Point&, int component) {
+            return component == 0 ? get_wave(center) : noise_mean + hash_point(center, component) - 0.5;
+          },
+      .criterion = create_half_space_criterion(0, 0.5),
+      .step_count = 2};
+  WaveErrors errors;
+  double visit_count = 0;
+  setup.visit_cells([&](const VisitedCell& cell) {
+    const double error = std::abs(cell.values[0] - get_wave(cell.center));
+    errors.max_error = std::max(errors.max_error, error);
+    errors.mean_error += (error - errors.mean_error) / ++visit_count;
+  });
+  return errors;
+}
+
+TEST(CommonLimiter, KeepsTheSecondOrderBesideNoiseOfBothSigns) {
+  for (const double wave_mean : {0.0, 2.0}) {
+    EXPECT_GT(measure_wave_beside_noise(64, wave_mean, 0).max_error,
+              11 * measure_wave_beside_noise(256, wave_mean, 0).max_error);
+  }
+}
+
+TEST(CommonLimiter, KeepsTheSecondOrderInTheMeanBesidePositiveNoise) {
+  for (const double noise_mean : {0.5, 5.0}) {
+    EXPECT_GT(measure_wave_beside_noise(64, 2, noise_mean).mean_error,
+              16 * measure_wave_beside_noise(256, 2, noise_mean).mean_error);
+  }
+}
+
+TEST(CommonLimiter, KeepsTheSumOfSmoothAndRoughComponents) {
+  for (const double amplitude : {0.3, 1e-4, 1e-9}) {
+    const auto get_value = [=](const Point& center, const Point&, int component) {
+      const double wave = 0.2 * std::sin(2 * std::numbers::pi * center[0]), noise = hash_point(center, 0) - 0.5;
+      return std::array{0.5 + wave, amplitude * noise, 0.5 - wave - amplitude * noise, hash_point(center, 1) - 0.5,
+                        hash_point(center, 2) - 0.5}[component];
+    };
+    const RegriddedProfile setup{.mesh = {.root_patches = {4, 4}, .patch_cells = 16, .max_level = 1},
+                                 .options = {.halo_width = 2, .component_count = 5},
+                                 .profile = get_value,
+                                 .step_count = 4};
+    double max_error = 0;
+    setup.visit_cells([&](const VisitedCell& cell) {
+      max_error = std::max(max_error, std::abs(cell.values[0] + cell.values[1] + cell.values[2] - 1));
+    });
+    EXPECT_LT(max_error, 1e-13) << amplitude;
+  }
+}
+
+TEST(CommonLimiter, KeepsThePressureOfAFastFlowOfTwoSpecies) {
+  // The partial densities are rough, and their sum, the momentum and the energy are smooth.
+  const auto get_value = [](const Point& center, const Point&, int component) {
+    const double density = 2 + std::sin(2 * std::numbers::pi * center[0]), fraction = hash_point(center, 0);
+    const double velocity = 30 + 0.3 * std::sin(2 * std::numbers::pi * center[1]);
+    return std::array{density * fraction, density * (1 - fraction), density * velocity,
+                      1 / 0.4 + 0.5 * density * velocity * velocity}[component];
+  };
+  const RegriddedProfile setup{.mesh = {.root_patches = {4, 4}, .patch_cells = 16, .max_level = 1},
+                               .options = {.halo_width = 2, .component_count = 4},
+                               .profile = get_value,
+                               .step_count = 4};
+  double max_deviation = 0;
+  setup.visit_cells([&](const VisitedCell& cell) {
+    const std::vector<double>& u = cell.values;
+    max_deviation = std::max(max_deviation, std::abs(0.4 * (u[3] - 0.5 * u[2] * u[2] / (u[0] + u[1])) - 1));
+  });
+  EXPECT_LT(max_deviation, 0.01);
 }
 
 TEST(CommonLimiter, AppliesToRelatedComponents) {

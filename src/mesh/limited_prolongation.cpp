@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "mesh/cell_reconstruction.h"
+#include "mesh/component_dependence.h"
 #include "mesh/edge_extrapolation.h"
 
 namespace nudge::mesh {
@@ -18,7 +19,10 @@ class CellDivider {
   static constexpr int kChildCount = 1 << AxisCount;
 
   CellDivider(const FieldSpec& field, const CoarsePatch& coarse, const Box& cells)
-      : field_(field), coarse_(coarse), fine_weights_(tabulate_child_weights(field, coarse.geometry, cells)) {
+      : field_(field),
+        coarse_(coarse),
+        cells_(cells),
+        fine_weights_(tabulate_child_weights(field, coarse.geometry, cells)) {
     for (int axis = 0, slot = 0; axis < field.dimension_count; ++axis) {
       if (field.is_divided(axis)) axes_[slot++] = axis;
     }
@@ -75,6 +79,35 @@ class CellDivider {
     double wall_difference = linear_difference;
   };
 
+  /// Of all cells of this call. Empty if other calls must give `cell` the same children.
+  [[nodiscard]] std::span<const ComponentTraits> get_traits(const Index& cell) const {
+    if (field_.face_axis || is_divided_by_several_patches(cell)) return {};
+    if (traits_.empty()) {
+      // The children of these cells depend only on them, their neighbors, and values beyond the patch.
+      Box stencil = cells_;
+      for (int slot = 0; slot < AxisCount; ++slot) {
+        --stencil.lower[axes_[slot]];
+        ++stencil.upper[axes_[slot]];
+      }
+      traits_ = classify_components(field_.component_count, coarse_.values, intersect_boxes(stencil, field_.owned_box));
+    }
+    return traits_;
+  }
+
+  /// True for a cell near a corner of a finer patch. All patches that have its children as ghost cells must agree.
+  [[nodiscard]] bool is_divided_by_several_patches(const Index& cell) const {
+    if (!field_.corner_ghosts || coarse_.rescaling_tolerance) return false;
+    const int depth = (field_.exchange_width + 1) / 2;
+    int axis_count = 0;
+    for (int axis = 0; axis < field_.dimension_count; ++axis) {
+      const int fine_extent = field_.owned_box.upper[axis] >> field_.level_shifts[axis];
+      const int offset = cell[axis] % fine_extent;
+      const int margin = field_.is_divided(axis) ? depth : field_.exchange_width;
+      axis_count += int{offset < margin || offset >= fine_extent - margin};
+    }
+    return axis_count > 1;
+  }
+
   [[nodiscard]] static bool has_central_slopes(const CellReconstruction& reconstruction) {
     for (int slot = 0; slot < AxisCount; ++slot) {
       const auto [lower, upper] = reconstruction.differences[slot];
@@ -91,7 +124,7 @@ class CellDivider {
     for (int component = 0; component < field_.component_count; ++component) {
       components[component] = reconstruct_cell(cell, first_child, component);
     }
-    limit_components_together(components, AxisCount, weights);
+    limit_components_together(components, AxisCount, weights, [this, &cell] { return get_traits(cell); });
     return components;
   }
 
@@ -225,6 +258,8 @@ class CellDivider {
 
   const FieldSpec& field_;
   const CoarsePatch& coarse_;
+  Box cells_;
+  mutable std::vector<ComponentTraits> traits_;  ///< Empty until a cell needs it.
   OutputView fine_weights_;
   std::array<int, 3> axes_{};  ///< Those along which cells are divided.
 };
