@@ -9,6 +9,7 @@
 // Exchanges after the start of a substep are in stage_exchange.h, and what they mean for corrections in
 // deferred_corrections.h.
 #include <algorithm>
+#include <cstring>
 
 #include "mesh/deferred_corrections.h"
 #include "mesh/flux_correction.h"
@@ -18,6 +19,33 @@
 
 namespace nudge::mesh {
 namespace {
+
+using BlockLifetime = std::pair<BlockId, Lifetime>;
+
+/// Copies each of `blocks` to `backup`, after its size.
+void pack_blocks(PatchEditor& patch, std::span<const BlockLifetime> blocks, BlockId backup) {
+  std::uint64_t total_bytes = 0;
+  for (const auto& [block, lifetime] : blocks) total_bytes += sizeof(std::uint64_t) + patch.get_block_size(block);
+  auto position = patch.resize_block(backup, total_bytes, Lifetime::kStep).begin();
+  for (const auto& [block, lifetime] : blocks) {
+    const ConstBytes bytes = patch.read_block(block);
+    const std::uint64_t size_bytes = bytes.size();
+    position = std::ranges::copy(as_bytes(std::span(&size_bytes, 1)), position).out;
+    position = std::ranges::copy(bytes, position).out;
+  }
+}
+
+/// Restores `blocks` from the result of pack_blocks.
+void unpack_blocks(PatchEditor& patch, std::span<const BlockLifetime> blocks, BlockId backup) {
+  const std::byte* position = patch.read_block(backup).data();
+  for (const auto& [block, lifetime] : blocks) {
+    std::uint64_t size_bytes = 0;
+    std::memcpy(&size_bytes, position, sizeof(size_bytes));
+    position += sizeof(size_bytes);
+    std::copy_n(position, size_bytes, patch.resize_block(block, size_bytes, lifetime).begin());
+    position += size_bytes;
+  }
+}
 
 /// Follows the kernels of a substep. Sends finer neighbors the ghost values of their second substep.
 class MidpointOperation final : public Operation {
@@ -47,8 +75,8 @@ class MidpointOperation final : public Operation {
   }
 
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
-    if (!estimates_.empty()) builder.add_task(estimate_task_, 0, TaskKind::kCommunication);
-    for (const BlockBackup& block : estimates_) builder.writes(block.current).writes(block.backup);
+    if (!estimates_.empty()) builder.add_task(estimate_task_, 0, TaskKind::kCommunication).writes(estimates_block_);
+    for (const DepositEstimate& estimate : estimates_) builder.writes(get_current_block(estimate.field));
     builder.add_task(task_type_, 0, TaskKind::kCommunication);
     for (const Field field : fields_) builder.reads(get_current_block(field)).writes(backups_.at(field.index));
     get_exchange(stage).declare_sends(builder);
@@ -57,7 +85,7 @@ class MidpointOperation final : public Operation {
 
   /// Saves the values at the start of the substep.
   void save_fields(const PatchStage& stage, PatchEditor& patch) const {
-    for (const BlockBackup& block : estimates_) patch.resize_block(block.backup, 0, Lifetime::kStep);
+    if (!estimates_.empty()) patch.resize_block(estimates_block_, 0, Lifetime::kStep);
     if (stage_exchanges.empty() ? !has_receivers(stage) : !StageExchange::has_receivers(stage)) return;
     for (const Field field : saved_fields_)
       copy_block(patch, get_current_block(field), backups_.at(field.index), Lifetime::kStep);
@@ -66,24 +94,30 @@ class MidpointOperation final : public Operation {
   void begin_prediction(PatchStage& stage, PatchEditor& patch) const {
     if (!has_receivers(stage)) return;
     stage.get_cursor().is_predicting = 1;
-    for (const BlockBackup& block : predicted_blocks_) copy_block(patch, block.current, block.backup, Lifetime::kStep);
+    if (!predicted_blocks_.empty()) pack_blocks(patch, predicted_blocks_, prediction_backup_);
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& outcome) const override {
-    for (const BlockBackup& block : estimates_) {
-      if (has_tasks(stage))
-        outcome.get_patch().move_block(block.current, block.lifetime, outcome.get_patch(), block.backup);
+    PatchEditor& patch = outcome.get_patch();
+    if (!estimates_.empty() && has_tasks(stage)) {
+      for (const auto& [field, offset_bytes] : estimates_) {
+        const MutableBytes values = patch.write_block(get_current_block(field));
+        std::ranges::copy(patch.read_block(estimates_block_).subspan(offset_bytes, values.size()), values.begin());
+      }
     }
     if (std::exchange(stage.get_cursor().is_predicting, 0) == 0) return index + 1;
-    for (const BlockBackup& block : predicted_blocks_) {
-      copy_block(outcome.get_patch(), block.backup, block.current, block.lifetime);
-    }
+    if (!predicted_blocks_.empty()) unpack_blocks(patch, predicted_blocks_, prediction_backup_);
     return scope.first_correction;
   }
 
   std::vector<const StageExchange*> stage_exchanges;
 
  private:
+  struct DepositEstimate {
+    Field field;
+    std::size_t offset_bytes;  ///< In estimates_block_.
+  };
+
   void reserve_backup(Program& program, Field field) {
     add_handle(saved_fields_, field);
     backups_[field.index] = reserve_substep_backup(program, field);
@@ -119,33 +153,38 @@ class MidpointOperation final : public Operation {
   }
 
   void request_deposit_estimates(Program& program) {
+    std::size_t size_bytes = 0;
     for (const auto& operation : std::span(program.operations).first(index).subspan(scope.repeat_start)) {
       auto* particle_kernel = dynamic_cast<ParticleOperation*>(operation.get());
       for (const Field field : operation->accesses.written_fields) {
         if (particle_kernel == nullptr || !contains_handle(saved_fields_, field)) continue;
-        const FieldSpec& spec = program.fields[field.index];
-        const BlockId block = program.reserve_block(fmt::format("estimated deposits into '{}'", spec.name));
-        particle_kernel->request_estimate(field, block);
-        if (std::ranges::count(estimates_, block, &BlockBackup::backup) == 0)
-          estimates_.push_back({get_current_block(field), block, spec.lifetime});
+        estimates_block_ = program.reserve_block("estimated deposits");
+        auto estimate = std::ranges::find(estimates_, field, &DepositEstimate::field);
+        if (estimate == estimates_.end()) {
+          estimate = estimates_.insert(estimate, {field, size_bytes});
+          size_bytes += program.fields[field.index].get_size_bytes();
+        }
+        particle_kernel->request_estimate(field, estimates_block_, estimate->offset_bytes);
       }
     }
     if (estimates_.empty()) return;
-    estimate_task_ = program.add_task_type("add_estimated_deposits", [this](const PatchStage&, TaskContext& task) {
-      for (const BlockBackup& block : estimates_) {
-        double* estimate = view_as<double>(task.write_block(block.backup)).data();
-        for (double& value : view_as<double>(task.write_block(block.current)))
+    const auto add_estimates = [this, size_bytes](const PatchStage&, TaskContext& task) {
+      const MutableBytes block = task.resize_block(estimates_block_, size_bytes, Lifetime::kStep);
+      for (const auto& [field, offset_bytes] : estimates_) {
+        double* estimate = view_as<double>(block.subspan(offset_bytes)).data();
+        for (double& value : view_as<double>(task.write_block(get_current_block(field))))
           value += std::exchange(*estimate++, value);
       }
-    });
+    };
+    estimate_task_ = program.add_task_type("add_estimated_deposits", add_estimates);
   }
 
-  /// Selects the kernels after the first correction on which saved_fields_ depend, and reserves their backups.
+  /// Selects the kernels after the first correction on which saved_fields_ depend, and reserves their backup.
   void plan_prediction(Program& program) {
     const auto add_block = [&](BlockId block, Lifetime lifetime) {
-      if (std::ranges::count(predicted_blocks_, block, &BlockBackup::current) > 0) return;
-      const BlockId backup = program.reserve_block(fmt::format("prediction backup {}", predicted_blocks_.size()));
-      predicted_blocks_.push_back({block, backup, lifetime});
+      if (std::ranges::count(predicted_blocks_, block, &BlockLifetime::first) > 0) return;
+      prediction_backup_ = program.reserve_block("prediction backup");
+      predicted_blocks_.emplace_back(block, lifetime);
     };
     std::vector<Field> needed_fields = saved_fields_;
     bool needs_payload = false;
@@ -202,9 +241,11 @@ class MidpointOperation final : public Operation {
   std::vector<Field> fields_;                 ///< Of the exchange at the start of a substep.
   std::vector<Field> saved_fields_;           ///< Those, and the bases of the stage exchanges.
   std::map<std::uint32_t, BlockId> backups_;  ///< By field index.
-  std::vector<BlockBackup> predicted_blocks_;
-  /// A backup holds the estimated deposits into its field, and in this operation's stage the field without them.
-  std::vector<BlockBackup> estimates_;
+  std::vector<BlockLifetime> predicted_blocks_;
+  BlockId prediction_backup_ = 0;
+  std::vector<DepositEstimate> estimates_;
+  /// The estimated deposits into each field, and in this operation's stage the fields without them.
+  BlockId estimates_block_ = 0;
   TaskType task_type_ = 0;
   TaskType estimate_task_ = 0;
 };

@@ -1,5 +1,4 @@
 // The particles of a subcycle need blocks, of which a patch has a limited number.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mesh/testing/profiles.h"
@@ -36,10 +35,7 @@ void compile_depositing_species(int species_count) {
 
 TEST(BlockCount, SufficesForNineDepositingSpeciesInASubcycle) { EXPECT_NO_THROW(compile_depositing_species(9)); }
 
-// Expected to fail: see journal/bugs/particles/subcycle-needs-more-blocks.md.
-TEST(BlockCount, SufficesForTwelveDepositingSpeciesInASubcycle) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(compile_depositing_species(12)), "more than 256 blocks");
-}
+TEST(BlockCount, SufficesForTwelveDepositingSpeciesInASubcycle) { EXPECT_NO_THROW(compile_depositing_species(12)); }
 
 }  // namespace
 }  // namespace nudge::mesh

@@ -20,6 +20,7 @@ struct DepositTarget {
   int ghost_width = 0;
   bool replaces_field = false;
   std::optional<BlockId> estimate_block;  ///< See ParticleOperation::request_estimate.
+  std::size_t estimate_offset_bytes = 0;
 };
 
 /// Adds the `amounts` of the patch's own cells to the field. One that no kernel has written starts as zero.

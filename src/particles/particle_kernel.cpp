@@ -40,8 +40,10 @@ void ParticleKernel::compile(Program& program) {
   });
 }
 
-void ParticleKernel::request_estimate(Field field, BlockId block) {
-  std::ranges::find(outputs_.deposits, field, &DepositTarget::field)->estimate_block = block;
+void ParticleKernel::request_estimate(Field field, BlockId block, std::size_t offset_bytes) {
+  DepositTarget& target = *std::ranges::find(outputs_.deposits, field, &DepositTarget::field);
+  target.estimate_block = block;
+  target.estimate_offset_bytes = offset_bytes;
 }
 
 std::vector<std::pair<BlockId, Lifetime>> ParticleKernel::list_changed_blocks() const {

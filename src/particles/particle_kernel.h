@@ -27,7 +27,7 @@ class ParticleKernel final : public ExchangeOperation, public ParticleOperation 
   /// Sets the operation_state to the particle count of each declared species.
   void count_particles(PatchStage& stage, const PatchEditor& patch) const;
   [[nodiscard]] const ParticleOutputs& get_outputs() const override { return outputs_; }
-  void request_estimate(Field field, BlockId block) override;
+  void request_estimate(Field field, BlockId block, std::size_t offset_bytes) override;
   [[nodiscard]] std::vector<std::pair<BlockId, Lifetime>> list_changed_blocks() const override;
 
  private:
