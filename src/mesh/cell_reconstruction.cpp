@@ -173,9 +173,8 @@ struct RankedComponent {
   [[nodiscard]] double get_relative_roughness() const { return roughness / component.magnitude; }
   /// True if the common limiter has changed a slope by more than second-order terms can.
   [[nodiscard]] bool is_flattened() const {
-    return !std::ranges::equal(component.cell->slopes, separate.slopes, [this](double common, double own) {
-      return std::abs(common - own) <= roughness;
-    });
+    return !std::ranges::equal(component.cell->slopes, separate.slopes,
+                               [this](double common, double own) { return std::abs(common - own) <= roughness; });
   }
 };
 

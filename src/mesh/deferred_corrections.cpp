@@ -69,8 +69,6 @@ class FluxTerms {
 /// Groups the flux updates of a substep into Runge-Kutta methods.
 class StageTracker {
  public:
-  explicit StageTracker(const Program& program) : program_(program) {}
-
   /// Returns the first stage of the method of the flux update `kernel`, or null if it gets no StageCorrection.
   const Operation* find_first_stage(const Operation& kernel) {
     const FluxStage stage = find_flux_stage(kernel).value();
@@ -81,8 +79,7 @@ class StageTracker {
         first = entry->second;
     }
     // Any other update has fluxes of different times on the two levels.
-    const bool is_first = first == nullptr && stage.output != stage.state && !kernel.has_stage_exchange;
-    if (is_first && can_leave_range(stage)) first = &kernel;
+    if (first == nullptr && stage.output != stage.state && !kernel.has_stage_exchange) first = &kernel;
     first_stages_.erase(stage.output.index);
     if (stage.output == stage.state)
       std::erase_if(first_stages_, [&](const auto& entry) { return entry.second == first; });
@@ -91,15 +88,6 @@ class StageTracker {
   }
 
  private:
-  /// A StageCorrection creates new extrema at a front. See journal/bugs/mesh/stage-correction-loses-positivity.md.
-  [[nodiscard]] bool can_leave_range(const FluxStage& stage) const {
-    // The output has not yet inherited the options of the state.
-    const detail::ProlongationOption output = program_.fields[stage.output.index].prolongation;
-    return program_.fields[stage.state.index].prolongation == Prolongation::kQuadratic &&
-           (!output.is_assigned || output == Prolongation::kQuadratic);
-  }
-
-  const Program& program_;
   std::map<std::uint32_t, const Operation*> first_stages_;  ///< By the index of a stage field.
 };
 
@@ -113,7 +101,7 @@ void defer_flux_corrections(const Program& program, OperationList& body) {
   if (end != body.end() && is_flux_update_correction(**end)) ++end;
   OperationList operations;
   FluxTerms terms(program);
-  StageTracker stages(program);
+  StageTracker stages;
   for (auto& operation : std::span(body.begin(), end)) {
     if (is_flux_update_correction(*operation)) {
       const Operation& update = *operations.back();

@@ -1,10 +1,13 @@
-// The flux correction of a substep follows its last stage. Until then each Runge-Kutta stage of a field with
-// Prolongation::kQuadratic has a provisional one, or the method would be of first order in dt.
+// The flux correction of a substep follows its last stage. Until then each Runge-Kutta stage has a provisional one, or
+// the method would be of first order in dt.
 // See journal/bugs/mesh/subcycle-first-order-stages.md.
 //
 // Both levels evaluate their first stage at the same time, so the difference of those fluxes is the one that space
 // causes. Each later stage gets the same difference, times its own factor. The corrected fluxes replace the patch's
 // own, so the final correction adds only what remains.
+//
+// At a front, that difference is wrong for a later stage. So unless the fields have Prolongation::kQuadratic, it may
+// not take a cell beyond the corrected first stage. See journal/bugs/mesh/stage-correction-loses-positivity.md.
 #pragma once
 
 #include "mesh/flux_update.h"
@@ -31,13 +34,16 @@ class StageCorrection final : public Operation {
   }
   void send_fluxes(const PatchStage& stage, TaskContext& task) const;
   void store_differences(const PatchStage& stage, TaskContext& task) const;
+  /// By cell beside a corrected face: the share of `ratio` times the differences that keeps it within its bounds. Valid
+  /// until this thread's next call.
+  [[nodiscard]] OutputView compute_shares(const PatchStage& stage, const TaskContext& task, double ratio) const;
   void apply_differences(const PatchStage& stage, TaskContext& task) const;
 
   const Operation& update_;
   const Operation& first_update_;
-  Field output_;
+  FluxStage stage_;
   std::vector<FieldSpec> fluxes_;
-  BlockId differences_block_ = 0;  ///< Of the first stage, as a BoundaryFluxLayout.
+  bool is_bounded_ = true;
   TaskType send_task_ = 0;
   TaskType apply_task_ = 0;
 };

@@ -144,10 +144,10 @@ TEST(StageExchange, IsOfSecondOrderInDtOnOneMesh) {
     EXPECT_GT(measure_convergence_in_dt(stage_count, Prolongation::kQuadratic), 3.7) << stage_count;
 }
 
-// Expected to fail: see journal/bugs/mesh/stage-correction-loses-positivity.md.
 TEST(StageExchange, IsOfSecondOrderInDtWithALimiter) {
-  const double ratio = measure_convergence_in_dt(2, Prolongation::kLimited);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 3.7), "ratio");
+  EXPECT_GT(measure_convergence_in_dt(2, Prolongation::kLimited), 3.7);
+  for (const int stage_count : {1, 3})
+    EXPECT_GT(measure_convergence_in_dt(stage_count, Prolongation::kConstant), 3.7) << stage_count;
 }
 
 TEST(StageExchange, KeepsADiffusingFrontPositive) {

@@ -166,9 +166,8 @@ void estimate_deposits(const PatchStage& stage, TaskContext& task, const Deposit
   const BlockId block = target.estimate_block.value();
   const std::size_t size_bytes =
       std::max(task.read_block(block).size(), target.estimate_offset_bytes + spec.get_size_bytes());
-  const OutputView values = view_field(
-      spec,
-      task.resize_block(block, size_bytes, Lifetime::kStep).subspan(target.estimate_offset_bytes, spec.get_size_bytes()));
+  const OutputView values = view_field(spec, task.resize_block(block, size_bytes, Lifetime::kStep)
+                                                 .subspan(target.estimate_offset_bytes, spec.get_size_bytes()));
   for (CellDeposit deposit : deposits) {
     if (deposit.field_index != target.field.index) continue;
     for (int axis = 0; axis < geometry.dimension_count; ++axis) {

@@ -15,7 +15,9 @@ The table has the largest errors of the density and the parallel velocity, relat
 So the separate limiters are right. With the common one, the density hardly converges, presumably because a rough
 current removes its slopes.
 
-**Failed attempt.** When a cell first needs its limiter, the prolongation tests all its coarse cells for a linear relation, and
+## First attempt: by relations
+
+When a cell first needs its limiter, the prolongation tests all its coarse cells for a linear relation, and
 limits separately if there is none. The default then gives the separate limiters' bits in all three runs.
 
 The [earlier fix](limiter-broke-sums-of-components.md) rejected this on paper, for two reasons. One stencil of smooth
@@ -30,7 +32,58 @@ more than about 1e-4 of the variation is no longer kept.
 **Cost.** n^2 / 2 products per coarse cell of a halo or refinement in which something is limited. The common limiter is
 then usually saved. Not timed.
 
-**Open.** That attempt [gave fast flows a negative pressure](separate-limiters-break-pressure.md), and was undone. Commit
-e21cf076 has its code.
+That attempt [gave fast flows a negative pressure](separate-limiters-break-pressure.md), and was undone. Commit e21cf076
+has its code.
 
-**Test.** `LeavesUnrelatedComponentsAlone` is expected to fail.
+## Second attempt: by roughness
+
+**Cause.** I printed the cells in which the density lost its slope. In each, two or three of vorticity, velocity and
+current had extrema that no common bias fits, so the common factor was 0. Their second differences were as large as their
+values, and the density's were 1e-3 of its own.
+
+One cell cannot tell that from a relation: along one axis, any three components have a linear one. But a gas gives a
+second sign. Its energy has one sign, and contains every term that matters for the pressure, so a rough momentum or field
+makes the energy rough too, unless that term is small.
+
+**Fix.** The common limiter runs first. A component is *flattened* if that changes a slope by more than its largest second
+difference, which no bias does. Only then does the cell ask whether components are *independent* in its halo or patch:
+there is no relation as in the first attempt, and a fit by the others misses 30% of a component of one sign, which could
+be a partial density. With the roughness as the second difference over the value:
+
+1. An independent component of both signs gets its own limiter if it is 8 times rougher than all of one sign.
+2. The rest is split at a factor of 50 in roughness, if all above it are independent.
+3. If a component is still flattened, the common result stays.
+
+**Options.** The edge study has another refined region than the one above. The gases are random: Mach 1 to 40, with
+fronts, noise and shocks, a third with two species and a third magnetized, without `is_admissible`. The common limiter
+itself gives a negative pressure in 17% of them, and keeps the pressure, which is about 1, above 0.4 in 78%. *Worse* counts
+those of the latter whose minimum falls by another 0.1, and *negative* all that only this rule makes negative.
+
+| rule | edge: error of the density at resolution 1, 2, 4 | gases | worse | negative |
+|---|---|---|---|---|
+| common | 1.1e-3, 1.3e-3, 1.2e-3 | | | |
+| separate | 8.6e-4, 2.2e-4, 5.1e-5 | 15,000 | 5,354 | 2,093 |
+| split where one relative variation is below a quarter of the next one's square | 1.1e-3, 1.3e-3, 9.7e-4 | not run | | |
+| that, rule 1 with a factor of 30, and its mirror image for smooth components | 1.1e-3, 1.1e-3, 2.1e-4 | 3,000 | 38 | 3 |
+| rule 1 alone, with a factor of 3 | 9.1e-4, 2.3e-4, 5.3e-5 | 3,000 | 42 | 9 |
+| rules 1 and 2 | 1.1e-3, 3.0e-4, 1.1e-4 | 15,000 | 45 | 7 |
+| **rules 1 to 3** | 1.1e-3, 7.5e-4, 1.1e-4 | 15,000 | 20 | 4 |
+| rules 1 to 3 with a factor of 16 | 1.1e-3, 9.2e-4, 1.6e-4 | 15,000 | 12 | 3 |
+| rule 3 at a quarter of the second difference | 1.1e-3, 9.5e-4, 9.8e-4 | 15,000 | 17 | 3 |
+
+The third row was my wrong guess. Its threshold follows from the error that the common limiter has anyway, but a smooth
+component near its zero bridges every gap in the variation. At resolution 8 the chosen rule differs from separate limiters
+by 2e-5 in the density. The shipped example sets `limits_components_separately`, so it has the second row.
+
+The 4 gases have Mach 12 to 38, and a transverse velocity that changes by about 2 sound speeds or more per cell. The common
+limiter kept them positive by flattening the whole cell.
+
+**Cost.** A limited cell copies its components once. A halo or refinement with a flattened cell takes n^2 / 2 products per
+coarse cell, and such a cell is limited twice. Not timed.
+
+**Open.** On a coarse mesh the roughness differs too little, and the flattening stays, as it does in face fields and near the
+corners of fields with `corner_ghosts`. Beside positive noise, single cells are still flattened at 256 cells per wave: the
+mean error falls from 1.4e-3 to 2.4e-5, and the largest stays at 1.2e-2. `LeavesUnrelatedComponentsAlone` is expected to fail.
+
+**Tests.** `KeepsTheSecondOrderBesideNoiseOfBothSigns` and `KeepsTheSecondOrderInTheMeanBesidePositiveNoise` fail with the
+common limiter alone. The other tests of `common_limiter_test.cpp` guard the relations and the pressure.

@@ -24,9 +24,46 @@ level. The share of each of these two was not measured.
 | Leave out a cell whose correction is large beside its value. | Not built. It keeps the sign, but no upper bound and no pressure. |
 | Keep the corrected value within the range of its neighbors. | Not built. The cell is at the edge of its patch, so smooth data is extreme there unless the message also has the fine values. |
 | Remove the correction. | It costs the order in dt for smooth problems too. |
-| **Correct only if the state and the first stage have `kQuadratic`.** | Chosen. That prolongation already gives up the range for the order. |
+| Correct only if the state and the first stage have `kQuadratic`. | The first fix. With a limiter, stages were again of first order in dt alone. |
+| Set each later stage to its time on the line through the corrected first stage. | Not built. That is convex, but wrong with sources between the stages, and for sweeps. |
+| **Keep the corrected value between values that are known to be valid.** | Chosen. |
 
-**Cost.** With `kLimited` or `kConstant`, stages are again of first order in dt alone, with a factor that falls with the
-cell size. That is the smaller fault, and `IsOfSecondOrderInDtWithALimiter` is expected to fail.
+**Fix.** The corrected first stage is a forward Euler step with the fine fluxes, so it has the scheme's own bounds. Any
+later stage differs by the order of dt^2 from a point between the start and that step. So the correction may move a cell
+only within the range of the start, the corrected first stage, the stage's input and its uncorrected output. What this
+cuts off is of the order of dt^2, also at a smooth extremum, where bounds from the neighbors would cut the order of dt.
+The first stage itself may at most halve a value of one sign. Components get one common share, unless they are limited
+separately. A bound of 0 first gave -7e-19, so the share has a margin for rounding.
 
-**Test.** `KeepsADiffusingFrontPositive`.
+The values are stored behind the first stage's boundary fluxes. A new block would change the ids of stored gather trees.
+
+**Order.** The change of the result from 40 to 80 steps, over that from 160 to 320. Second order gives 16.
+
+| prolongation | midpoint method | Heun | three stages |
+|---|---|---|---|
+| `kLimited` | 16.4 | 13.4 | 16.1 |
+| `kConstant` | 16.1 | 16.1 | 16.0 |
+
+With `kLimited` a single halving gives 3.0 to 4.5, presumably because of the limiter's kinks.
+
+**Bounds.** 2,000 random programs with 2 or 3 levels: linear and nonlinear diffusion, upwind and minmod advection, and a
+gas of up to Mach 20; Heun's method, three stages, sweeps and the midpoint method; fronts and noise; 0.3 to 0.98 of the
+stable dt. A program fails if a stored value leaves the initial range by 1e-12, or a pressure is negative.
+
+| correction | programs that fail | of those, not without a correction | largest excess |
+|---|---|---|---|
+| none | 130 | | 2.1e-2 |
+| unbounded | 202 | 146 | 8.4e-2 |
+| bounded | 37 | 2 | 4.0e-3 |
+
+I expected no failure without a correction. Nearly all are advection. The stage that a fine patch sends to a coarser one
+is extrapolated to twice its dt, and reaches -0.44 at a front, which only `is_admissible` prevents. A sender cannot tell
+that front from a smooth change of sign, so this is unchanged. The two new failures are -2.5e-4 and -6e-6, in upwind
+advection.
+
+**Limit.** A source term between the stages can move a stage out of that range, and the correction is then partial.
+
+**Cost.** Fields with a limiter now pay the message and the stages of the correction too. Not timed.
+
+**Tests.** `IsOfSecondOrderInDtWithALimiter` fails without a correction, and `KeepsADiffusingFrontPositive` with an
+unbounded one.

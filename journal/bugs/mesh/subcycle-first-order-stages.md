@@ -14,8 +14,8 @@ failed.
 method gets the same difference, times its own weight and dt. The corrected fluxes replace the patch's own, so the final
 correction and the conservation are unchanged. A cell that would become inadmissible is left out.
 
-**Limit.** The fix applies only to fields with `kQuadratic`, because it
-[loses positivity](stage-correction-loses-positivity.md). With the other prolongations the bug is open.
+**Limit.** With other prolongations than `kQuadratic` the correction is bounded, or it would
+[lose positivity](stage-correction-loses-positivity.md).
 
 Updates in place, such as those of the Stormer-Verlet method, and `add_flux_correction` have no such first
 stage. They remain of first order in dt alone, with a factor that falls with the cell size, and of second order if both
