@@ -53,5 +53,5 @@ the logged horizon has passed are left out. With large states the horizon follow
 
 ## Left
 
-`prune` on the directories of a few nodes of a large cluster cannot read the newest step, and neither does it in a running cluster. It trusts the last recovery.
+`prune` on the directories of a few nodes of a large cluster cannot read the newest step. It trusts the last recovery.
 If all 3 copies of a record have been corrupted since, it can delete the last intact step. The run then computes the step again from the archive or from its start.

@@ -5,8 +5,7 @@ import pytest
 from cluster_harness import SMALL_WORKLOAD, get_status, run_nudge
 
 
-@pytest.mark.parametrize("is_archived", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="any directory with the archive's last step writes its outcome"))])
+@pytest.mark.parametrize("is_archived", [False, True])
 def test_archive_keeps_the_outcome_of_a_later_job(start_cluster, data_directory, tmp_path, is_archived):
     archive = tmp_path / "archive"
     cluster = start_cluster(3, "--archive", archive)

@@ -1,11 +1,8 @@
 """An archive does not show the end of a former invocation as that of the last one."""
 
-import pytest
-
 from cluster_harness import ENDLESS_STEP_COUNT, SMALL_WORKLOAD, LocalCluster, get_status, run_nudge
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="run.outcome stays valid until a later step is archived")
 def test_archive_of_a_killed_resume_is_not_finished(processes, data_directory, tmp_path):
     options = ["--scale", 3, "--keep-last", 1, "--archive", tmp_path / "archive"]
     run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", data_directory, "--steps", 5, *options)

@@ -24,7 +24,6 @@ def test_remote_watch_ends_when_a_signal_stops_a_paused_run(start_cluster, proce
     assert watch.wait_for_exit() == expected_lines
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="`run` takes the state of this stop for a pause")
 def test_archive_records_the_stop_of_a_paused_run(start_cluster, tmp_path):
     cluster = start_cluster(3, "--archive", tmp_path / "archive")
     pause_run(cluster)

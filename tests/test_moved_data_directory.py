@@ -12,11 +12,7 @@ def run_with_archive(directory, archive, step_count, keep_every):
               "--steps", step_count, "--keep-last", 1, "--keep-every", keep_every)
 
 
-def mark_expected_failure(reason):
-    return [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))]
-
-
-@pytest.mark.parametrize("is_path_reused", mark_expected_failure("the other run's archive supersedes the inner one"))
+@pytest.mark.parametrize("is_path_reused", [False, True])
 def test_moved_directory_is_read_with_its_damaged_inner_archive(data_directory, tmp_path, is_path_reused):
     run_with_archive(data_directory, data_directory / "archive", 12, 5)
     moved = data_directory.rename(tmp_path / "moved")
@@ -28,7 +24,7 @@ def test_moved_directory_is_read_with_its_damaged_inner_archive(data_directory, 
             == export_reference(SMALL_WORKLOAD, 3, 5, tmp_path / "reference"))
 
 
-@pytest.mark.parametrize("is_path_reused", mark_expected_failure("the owner of the stored archive is not checked"))
+@pytest.mark.parametrize("is_path_reused", [False, True])
 def test_list_steps_omits_the_steps_of_another_run(data_directory, tmp_path, is_path_reused):
     archive = tmp_path / "archive"
     run_with_archive(data_directory, archive, 12, 5)

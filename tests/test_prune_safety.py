@@ -8,7 +8,8 @@ import time
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, export_reference, export_step, get_status, run_nudge, wait_until
+from cluster_harness import (ENDLESS_STEP_COUNT, SMALL_WORKLOAD, export_reference, export_step, get_status, run_nudge,
+                             wait_until)
 from test_settings import list_verified_steps, run_to_step
 from test_stored_formats import STORED_RUN_DIRECTORY
 
@@ -161,6 +162,22 @@ def test_pruned_run_stays_pruned_after_a_copy(data_directory, tmp_path):
     shutil.copytree(data_directory, tmp_path / "copy")
     run_to_step(tmp_path / "copy", 12)
     assert list_verified_steps("--data-dir", tmp_path / "copy") == [10, 11, 12]
+
+
+def test_running_cluster_keeps_older_steps_if_its_newest_is_damaged(start_cluster, data_directory):
+    run_to_step(data_directory, 5)
+    older_segments = set(data_directory.glob("*/*.segment"))
+    run_to_step(data_directory, 6)
+    newest_segments = set(data_directory.glob("*/*.segment")) - older_segments
+    cluster = start_cluster(3, "--commit-interval", ENDLESS_STEP_COUNT)
+    cluster.wait_for_status(state="running")
+    prune_arguments = ["prune", "--data-dir", data_directory, "--keep-last", 1]
+    assert "would delete" in run_nudge(*prune_arguments, "--dry-run").stdout
+    for path in newest_segments:
+        with path.open("r+b") as segment:
+            segment.write(bytes(path.stat().st_size))
+    assert "the newest step 6 cannot be read" in run_nudge(*prune_arguments, expected_code=1).stderr
+    run_nudge("export", "--data-dir", data_directory, "--step", 5, "--output", data_directory.parent / "step")
 
 
 def read_batch_steps(node_directory):

@@ -9,32 +9,47 @@ namespace nudge {
 namespace {
 
 constexpr std::uint32_t kOutcomeFileVersion = 1;
-constexpr std::uint64_t kMaxOutcomeFileBytes = 16 << 20;
 
-Hash128 hash_outcome(const RunIdentity& identity, const ArchiveOutcome& outcome) {
-  const Buffer content = flatten_chain(encode(kOutcomeFileVersion, identity, outcome));
+template <typename Part>
+Hash128 hash_part(const RunIdentity& identity, const Part& part) {
+  const Buffer content = flatten_chain(encode(kOutcomeFileVersion, identity, part));
   return hash_bytes(content.get_bytes());
+}
+
+/// Nothing unless `decoder` continues with an intact part.
+template <typename Part>
+std::optional<Part> decode_part(const RunIdentity& identity, Decoder& decoder) {
+  Part part;
+  Hash128 checksum;
+  try {
+    decoder(part, checksum);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  return checksum == hash_part(identity, part) ? std::optional(part) : std::nullopt;
 }
 
 }  // namespace
 
-BufferChain encode_archive_outcome(const RunIdentity& identity, const ArchiveOutcome& outcome) {
-  return encode(kOutcomeFileVersion, outcome, hash_outcome(identity, outcome));
+BufferChain encode_outcome_file(const RunIdentity& identity, const OutcomeFile& file) {
+  return encode(kOutcomeFileVersion, file.outcome, hash_part(identity, file.outcome), file.origin,
+                hash_part(identity, file.origin));
 }
 
-std::optional<ArchiveOutcome> read_archive_outcome(Disk& archive, const RunIdentity& identity, Step archived_step) {
-  const BufferChain file{archive.read_if_present(kArchiveOutcomeName, 0, kMaxOutcomeFileBytes).value_or(Buffer{})};
+std::optional<OutcomeFile> decode_outcome_file(const RunIdentity& identity, const Buffer& bytes) {
+  if (bytes.size() < sizeof(kOutcomeFileVersion)) return std::nullopt;
+  const BufferChain chain{bytes};
+  Decoder decoder(chain);
   std::uint32_t version = 0;
-  ArchiveOutcome outcome;
-  Hash128 checksum;
-  try {
-    Decoder decoder(file);
-    decoder(version, outcome, checksum);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-  if (checksum != hash_outcome(identity, outcome) || outcome.committed_step != archived_step) return std::nullopt;
-  return outcome;
+  decoder(version);
+  const std::optional<ArchiveOutcome> outcome = decode_part<ArchiveOutcome>(identity, decoder);
+  if (!outcome) return std::nullopt;
+  return OutcomeFile{*outcome, decode_part<OutcomeOrigin>(identity, decoder).value_or(OutcomeOrigin{})};
+}
+
+std::optional<OutcomeFile> read_outcome_file(Disk& archive, const RunIdentity& identity) {
+  return decode_outcome_file(identity,
+                             archive.read_if_present(kArchiveOutcomeName, 0, kMaxOutcomeFileBytes).value_or(Buffer{}));
 }
 
 std::optional<Step> find_archived_final_step(const Variables& variables) {

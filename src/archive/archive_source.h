@@ -37,6 +37,8 @@ struct ArchiveSourceState {
   const RetentionState& retention;
   Step committed_step;
   Step final_step;
+  RunId run_id;
+  bool is_stopped = false;  ///< The state is from disks, which a later job may have left behind.
 };
 
 /// Together, they have every record of one step.

@@ -5,6 +5,7 @@
 #include "archive/archive_files.h"
 #include "archive/archive_outcome.h"
 #include "archive/archive_owner.h"
+#include "consensus/resume_point.h"
 
 namespace nudge {
 namespace {
@@ -196,17 +197,28 @@ void ArchiveWriter::fail_write(const ArchiveError& error) {
   on_error_(error);
 }
 
+bool ArchiveWriter::is_superseded_by(const Buffer& outcome_file) const {
+  const ArchiveSourceState state = source_.get_state();
+  const OutcomeOrigin other = decode_outcome_file(state.identity, outcome_file).value_or(OutcomeFile{}).origin;
+  return state.is_stopped && other.run_id != RunId{} && other.run_id != state.run_id &&
+         other.start_step >= state.committed_step;
+}
+
 void ArchiveWriter::write_outcome(const RunStatus& status, const std::function<void()>& callback) {
   const ArchiveSourceState state = source_.get_state();
-  const Buffer content = flatten_chain(encode_archive_outcome(
-      state.identity, {state.committed_step, state.final_step, status.state == RunState::kFailed, status.reason}));
-  archive_.read(kArchiveOutcomeName, 0, content.size() + 1, [=, this](std::error_code read_error, const Buffer& file) {
-    if (!read_error && file == content) return callback();
-    archive_.replace(kArchiveOutcomeName, {content}, [this, callback](std::error_code error) {
-      if (error) environment_.log_warning(describe_write_error(kArchiveOutcomeName, error));
-      callback();
-    });
-  });
+  OutcomeFile own{.outcome = {.final_step = state.final_step},
+                  .origin = {state.run_id, find_resume_point(state.variables).value_or(ResumePoint{}).committed_step}};
+  if (status.state == RunState::kFinished || status.state == RunState::kFailed)
+    own.outcome = {state.committed_step, state.final_step, status.state == RunState::kFailed, status.reason};
+  const Buffer content = flatten_chain(encode_outcome_file(state.identity, own));
+  archive_.read(kArchiveOutcomeName, 0, kMaxOutcomeFileBytes,
+                [=, this](std::error_code read_error, const Buffer& file) {
+                  if (!read_error && (file == content || is_superseded_by(file))) return callback();
+                  archive_.replace(kArchiveOutcomeName, {content}, [this, callback](std::error_code error) {
+                    if (error) environment_.log_warning(describe_write_error(kArchiveOutcomeName, error));
+                    callback();
+                  });
+                });
 }
 
 }  // namespace nudge

@@ -24,7 +24,8 @@ class ArchiveWriter {
   /// Writes `step`, which is one of `kept_steps`, unless it passes an inspection of `depth` or is pruned. Fails with
   /// kForeignRun if its manifest has another run key or digest, or if the archive has a step after the committed one.
   void store_step(Step step, StepSet kept_steps, InspectionDepth depth, std::function<void(bool is_written)> callback);
-  /// Records how the invocation has ended at the committed step. A failure is only a warning: no step depends on it.
+  /// Records how the invocation has ended at the committed step, or that it has not, unless a later job has begun.
+  /// A failure is only a warning: no step depends on it.
   void write_outcome(const RunStatus& status, const std::function<void()>& callback);
   /// As ArchiveSource::read_commits, but passes at least one commit.
   void read_commits(Step first_step, std::size_t max_count,
@@ -48,6 +49,8 @@ class ArchiveWriter {
   void write_manifest(bool is_exclusive);
   void confirm_write();
 
+  /// True if the source is stopped, and the job that has written `outcome_file` has continued from its last step.
+  [[nodiscard]] bool is_superseded_by(const Buffer& outcome_file) const;
   void delete_unpublished_parts();
   void fail_write(const ArchiveError& error);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/resume_point.h"
+
 namespace nudge {
 namespace {
 
@@ -117,6 +119,7 @@ void Archiver::start_next_job() {
   progress_.is_busy = true;
   if (scanned_step < context_.committed_step) return select_kept_steps();
   if (progress_.is_probe_due) return probe_directory();
+  if (!progress_.end_time && !std::exchange(progress_.has_recorded_start, true) && is_resumed()) return record_start();
   if (progress_.end_time && !unchecked_steps.empty()) return store_step(select_unchecked_step());
   if (is_release_due) return release_step(oldest_step);
   if (!unchecked_steps.empty() && !std::exchange(progress_.is_audit_due, false))
@@ -208,6 +211,14 @@ void Archiver::probe_directory() {
     schedule_probe(Duration::max());
     finish_job();
   });
+}
+
+bool Archiver::is_resumed() const {
+  return find_resume_point(context_.control.get_variables()).value_or(ResumePoint{}).committed_step != Step{};
+}
+
+void Archiver::record_start() {
+  writer_.write_outcome({RunState::kRunning}, [this] { finish_job(); });
 }
 
 void Archiver::store_step(Step step) {

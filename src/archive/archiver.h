@@ -50,6 +50,7 @@ class Archiver {
     bool is_audit_due = false;  ///< Once per probe, the audit precedes a backlog of writes.
     TimePoint next_audit_time;  ///< An earlier probe starts no audit.
     bool awaits_retry = false;
+    bool has_recorded_start = false;
     Step scanned_step;   ///< ArchiveState::kept_steps is complete up to it.
     Step released_step;  ///< What RetentionState::archived may advance to.
     /// What RetentionState::unreleased_steps must be.
@@ -79,6 +80,8 @@ class Archiver {
   // The jobs.
   void select_kept_steps();
   void probe_directory();
+  /// Replaces the outcome of the former invocation.
+  void record_start();
   /// Writes the step unless the archive holds it.
   void store_step(Step step);
   void release_step(Step step);
@@ -103,6 +106,7 @@ class Archiver {
   /// Schedules a check of each step that is exempt from its release.
   void check_unreleased_steps();
   [[nodiscard]] bool is_released(Step step) const;
+  [[nodiscard]] bool is_resumed() const;
   void note_end_of_run();
   void audit_step(Step step, const std::function<void(bool is_present)>& callback);
   void apply_audit(const std::map<Step, bool>& is_present_by_step);

@@ -13,8 +13,8 @@ void append_node_ids(const NodeErrors& errors, std::vector<NodeId>& ids) {
 
 ArchiveSourceState ClusterSource::get_state() const {
   const ControlPlane& control = context_.control;
-  return {control.get_run_identity(), control.get_variables(), context_.retention.get_target_state(),
-          context_.committed_step, control.get_settings().final_step};
+  return {control.get_run_identity(), control.get_variables(),           context_.retention.get_target_state(),
+          context_.committed_step,    control.get_settings().final_step, control.get_run_tag().run_id};
 }
 
 void ClusterSource::read_commits(Step first_step, std::size_t max_count,

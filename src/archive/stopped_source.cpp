@@ -75,8 +75,8 @@ void StoppedSource::merge_record(const StopRecord& record) {
 }
 
 ArchiveSourceState StoppedSource::get_state() const {
-  return {nodes_.run.identity, record_.variables, retention_, record_.status.committed_step,
-          record_.settings.final_step};
+  return {nodes_.run.identity,         record_.variables, retention_,         record_.status.committed_step,
+          record_.settings.final_step, nodes_.run.run_id, /*is_stopped=*/true};
 }
 
 std::vector<CommitRecord> StoppedSource::find_commits(Step first_step, std::size_t max_count) {

@@ -34,19 +34,31 @@ bool remove_recovery_marks(const std::vector<std::filesystem::path>& directories
 
 ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory& /*create_application*/) {
   const std::vector<std::filesystem::path> directories = expand_directories(options.directories);
-  std::vector<std::filesystem::path> run_directories = directories;
-  std::erase_if(run_directories, [](const auto& path) { return !read_stored_run(*open_directory_read_only(path)); });
+  std::vector<std::filesystem::path> run_directories;
+  std::vector<StoredRun> runs;
+  for (const std::filesystem::path& directory : directories) {
+    std::optional<StoredRun> run = read_stored_run(*open_directory_read_only(directory));
+    if (!run) continue;
+    run_directories.push_back(directory);
+    runs.push_back(std::move(*run));
+  }
   if (run_directories.empty()) throw_error("{} holds no run", options.directories.front().string());
   for (const std::filesystem::path& directory : run_directories) check_recovery_preconditions(directory);
   restore_run_keys(directories);
 
   std::vector<std::filesystem::path> attempted_directories;
   try {
-    Step committed_step;
-    for (const std::filesystem::path& directory : run_directories) {
-      const Step step = mark_for_recovery(attempted_directories.emplace_back(directory)).committed_step;
+    const Step committed_step = select_latest_run(runs).committed_step;
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      const std::filesystem::path& directory = run_directories[index];
+      Step step = runs[index].committed_step;
+      // A mark on a stale directory would let the log restart before a node with `committed_step` has joined.
+      if (step < committed_step) {
+        remove_recovery_mark(directory);
+      } else {
+        step = mark_for_recovery(attempted_directories.emplace_back(directory)).committed_step;
+      }
       fmt::print("{}: commits up to step {}\n", directory.string(), step);
-      committed_step = std::max(step, committed_step);
     }
     fmt::print(
         "Start all surviving nodes. They restart the log from the latest one on their disks, and continue after step "

@@ -31,7 +31,7 @@ std::vector<Step> list_logged_archived_steps(const Variables& variables) {
 
 /// The run's archive. Null unless this machine has it under the same path as the nodes.
 std::unique_ptr<StoredCluster> open_run_archive(const Variables& variables, const RunIdentity& identity,
-                                                std::optional<Step> needed_step = std::nullopt) {
+                                                Step needed_step) {
   const std::optional<std::filesystem::path> directory = find_run_archive(variables, identity);
   return directory ? std::make_unique<StoredCluster>(std::vector{*directory}, needed_step) : nullptr;
 }
@@ -74,8 +74,9 @@ std::vector<Step> list_steps_on_nodes(const Retention& retention, Step committed
 
 /// From the archive, or from the log if this machine lacks the archive.
 std::vector<Step> list_steps_in_run_archive(const Variables& variables, const RunIdentity& identity) {
-  const std::unique_ptr<StoredCluster> archive = open_run_archive(variables, identity);
-  return archive ? archive->list_unpruned_archived_steps() : list_logged_archived_steps(variables);
+  const std::optional<std::filesystem::path> directory = find_run_archive(variables, identity);
+  if (!directory || !is_campaign_archive(*directory, variables)) return list_logged_archived_steps(variables);
+  return StoredCluster({*directory}).list_unpruned_archived_steps();
 }
 
 std::vector<SavedStep> merge_saved_steps(const std::vector<Step>& steps_on_nodes,

@@ -425,6 +425,12 @@ std::optional<std::filesystem::path> find_run_archive(const Variables& variables
   return directory;
 }
 
+bool is_campaign_archive(const std::filesystem::path& directory, const Variables& variables) {
+  const std::optional<ArchiveManifest> owner = find_owner_manifest(*open_directory_read_only(directory));
+  return !owner || !RunTag{.campaign_id = find_campaign_id(owner->variables)}.conflicts_with(
+                       {.campaign_id = find_campaign_id(variables)});
+}
+
 std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories) {
   std::erase_if(directories, [](const std::filesystem::path& path) { return !std::filesystem::is_directory(path); });
   const StoredCluster stored(directories);

@@ -23,12 +23,15 @@ void StoredCluster::select_archive(std::vector<ArchiveCandidate> candidates) {
   const auto is_copied = [](Disk* disk) {
     return read_log_provenance(*disk, read_stored_log(*disk)) == Provenance::kCopied;
   };
+  const auto is_stored_path_owned = [&] {
+    return find_run_archive(run_->variables, run_->identity) && is_campaign_archive(stored_path, run_->variables);
+  };
   // A backup may contain its archive under any name, and must not depend on the original's.
   const auto is_superseded = [&](const ArchiveCandidate& candidate) {
     std::error_code error;
     return candidate.steps.back() < logged_archive_state_.stored_step && !stored_path.empty() &&
            exists(stored_path / kArchiveIdentityName, error) && !equivalent(stored_path, candidate.directory, error) &&
-           std::ranges::none_of(node_disks_, is_copied);
+           std::ranges::none_of(node_disks_, is_copied) && is_stored_path_owned();
   };
   std::erase_if(candidates, [&](const ArchiveCandidate& candidate) {
     if (has_given_archive) return !is_given(candidate);
@@ -55,10 +58,12 @@ void StoredCluster::skip_unreadable_manifests(Step needed_step) {
 StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& identity,
                                                           const Variables& variables) const {
   const Step step = archived_steps_.back();
-  if (const std::optional<ArchiveOutcome> outcome = read_archive_outcome(*archive_, identity, step)) {
-    return {{outcome->is_failed ? RunState::kFailed : RunState::kFinished, outcome->reason, step}, outcome->final_step};
-  }
-  const std::optional<Step> final_step = find_archived_final_step(variables);
+  const auto [outcome, origin] = read_outcome_file(*archive_, identity).value_or(OutcomeFile{});
+  if (outcome.committed_step == step)
+    return {{outcome.is_failed ? RunState::kFailed : RunState::kFinished, outcome.reason, step}, outcome.final_step};
+  // The newest manifest is then that of a former invocation.
+  const bool has_later_start = outcome.committed_step == Step{} && origin.start_step >= step;
+  const std::optional<Step> final_step = has_later_start ? outcome.final_step : find_archived_final_step(variables);
   if (!final_step) {
     return {{RunState::kFinished, "this archive of an earlier version records neither the outcome nor the final step",
              step},

@@ -1,6 +1,20 @@
 #include "consensus/lineage.h"
 
 namespace nudge {
+namespace {
+
+/// From the lowest bit, a generation has random bits, a count of restarts, and a count of the forced ones.
+constexpr unsigned kRandomBitCount = 24;
+constexpr unsigned kForcedCountShift = 46;
+
+}  // namespace
+
+Generation create_next_generation(Generation newest, bool is_forced, std::uint64_t random) {
+  const unsigned shift = is_forced ? kForcedCountShift : kRandomBitCount;
+  return {((newest.value >> shift) + 1) << shift | random >> (64 - kRandomBitCount)};
+}
+
+std::uint64_t count_forced_restarts(Generation generation) { return generation.value >> kForcedCountShift; }
 
 void Lineage::add_generation(Generation generation, Step base_step) {
   std::erase_if(starts_, [&](const GenerationStart& start) { return start.base_step >= base_step; });

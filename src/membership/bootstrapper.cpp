@@ -12,7 +12,6 @@
 namespace nudge {
 namespace {
 
-constexpr unsigned kGenerationRandomBits = 24;
 /// The position of a generation's first snapshot. libraft never sends a snapshot whose index is 1.
 constexpr Term kBaseTerm = 1;
 constexpr LogIndex kBaseIndex = 2;
@@ -367,10 +366,9 @@ Bootstrapper::Delay Bootstrapper::check_founding(Joiners joiners, bool is_founde
 }
 
 Bootstrapper::Delay Bootstrapper::check_restart(Joiners joiners, Joiners candidates, const LatestLog& latest) {
-  for (const JoinRequest* joiner : joiners) {
-    if (!joiner->log || joiner->log->acknowledged_step <= latest.log.committed_step) continue;
-    return announce_pause(describe_diverged_logs(joiner->member.name, joiner->log->acknowledged_step,
-                                                 latest.holder.name, latest.log.committed_step));
+  if (const auto required = find_last_required_step(joiners); required && required->step > latest.log.committed_step) {
+    return announce_pause(
+        describe_diverged_logs(required->holder.name, required->step, latest.holder.name, latest.log.committed_step));
   }
   if (is_abandoned(joiners)) return std::nullopt;
   const VoterQuorum quorum = match_voters(latest.log, candidates);
@@ -414,9 +412,7 @@ void Bootstrapper::begin_round(Joiners joiners, const std::set<NodeId>& particip
     round.epoch = std::max(round.epoch, joiner->log->epoch);
     round.acknowledged_step = std::max(round.acknowledged_step, joiner->log->acknowledged_step);
   }
-  // The random bits keep the generations of competing roots distinct.
-  round.generation.value = ((round.generation.value >> kGenerationRandomBits) + 1) << kGenerationRandomBits |
-                           platform_.process.generate_random() >> (64 - kGenerationRandomBits);
+  round.generation = create_next_generation(round.generation, round.is_forced, platform_.process.generate_random());
   messenger_.send_to_all({participants.begin(), participants.end()}, Prepare{round.generation});
   round_ = std::move(round);
   installation_bytes_.clear();

@@ -73,6 +73,15 @@ class ReplicatedControlPlane final : public ControlPlane {
 
   [[nodiscard]] DiskId get_disk_id() const override { return join_client_.get_disk_id(); }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return options_.run_identity; }
+  [[nodiscard]] Generation get_generation() const override {
+    return state_ ? state_->position.generation : Generation{};
+  }
+  [[nodiscard]] std::optional<Generation> find_stored_generation(NodeId member) const override {
+    const std::optional<ReplicatedState>& stored = stored_.state;
+    if (!state_ || !stored || stored->run_id != state_->run_id || stored->find_member(member) == nullptr)
+      return std::nullopt;
+    return stored->position.generation;
+  }
   [[nodiscard]] RunTag get_run_tag() const override {
     const RunKeyHash key_hash = directory_guard_.get_key_hash();
     if (state_ && state_->epoch != Epoch{}) return {key_hash, state_->run_id, find_campaign_id(state_->variables)};

@@ -151,6 +151,10 @@ class ControlPlane {
   [[nodiscard]] virtual const RunIdentity& get_run_identity() const = 0;
   /// The run id is zero until this node has the state of a cluster.
   [[nodiscard]] virtual RunTag get_run_tag() const = 0;
+  /// Of the acknowledged state. Zero until this node has one.
+  [[nodiscard]] virtual Generation get_generation() const = 0;
+  /// Of the log that this node's disk held at its start, if that is of this run, and has `member` in its last epoch.
+  [[nodiscard]] virtual std::optional<Generation> find_stored_generation(NodeId member) const = 0;
   /// Includes the entries of this node's log that are not acknowledged yet. Nothing if it has seen no epoch.
   [[nodiscard]] virtual std::optional<LogHead> build_log_head() const = 0;
   /// Never kRunning on a node that has lost contact with the coordinator.

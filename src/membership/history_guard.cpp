@@ -1,9 +1,27 @@
 #include "membership/history_guard.h"
 
+#include "consensus/end_marks.h"
+
 namespace nudge {
+namespace {
+
+/// A step of `stored` that is known to be acknowledged, and that the history of `generation` may lack.
+Step find_acknowledged_step(const StoredLog& stored, Generation generation) {
+  const ReplicatedState& state = *stored.state;
+  if (count_forced_restarts(generation) <= count_forced_restarts(state.position.generation))
+    return stored.acknowledged_step;
+  // The commit files lag after a crash, but the window of computation bounds the unacknowledged end of the log.
+  const Step window_start = *list_possible_end_marks(state.committed_step, state.settings.commit_interval).begin();
+  const Step proven_step{window_start.value - std::min(window_start.value, state.settings.commit_interval)};
+  return std::max(stored.acknowledged_step, proven_step);
+}
+
+}  // namespace
 
 bool HistoryGuard::can_follow_history(const Lineage& lineage, Step committed_step) const {
-  StepOrigin origin = stored_.state ? stored_.state->lineage.find_origin(stored_.acknowledged_step) : StepOrigin{};
+  StepOrigin origin;
+  if (stored_.state)
+    origin = stored_.state->lineage.find_origin(find_acknowledged_step(stored_, lineage.get_generation()));
   if (state_ && state_->committed_step >= origin.step) origin = state_->lineage.find_origin(state_->committed_step);
   if (lineage.includes_origin(origin)) return true;
   // The histories have diverged, as after `recover`. Steps are deterministic, so a node whose own history has ended

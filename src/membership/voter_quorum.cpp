@@ -5,6 +5,21 @@
 #include "membership/voter_plan.h"
 
 namespace nudge {
+namespace {
+
+/// The logs of `joiners`, and at the same indexes their members.
+std::pair<std::vector<const LogSummary*>, std::vector<const Member*>> list_logs(Joiners joiners) {
+  std::vector<const LogSummary*> logs;
+  std::vector<const Member*> holders;
+  for (const JoinRequest* joiner : joiners) {
+    if (!joiner->log) continue;
+    logs.push_back(&*joiner->log);
+    holders.push_back(&joiner->member);
+  }
+  return {std::move(logs), std::move(holders)};
+}
+
+}  // namespace
 
 Configuration list_voter_disks(const Configuration& configuration) {
   Configuration voters;
@@ -38,14 +53,16 @@ VoterQuorum match_voters(const LogSummary& log, Joiners joiners) {
   return quorum;
 }
 
+std::optional<RequiredStep> find_last_required_step(Joiners joiners) {
+  const auto [logs, holders] = list_logs(joiners);
+  if (logs.empty()) return std::nullopt;
+  const std::vector<Step> steps = list_required_steps(logs);
+  const auto last = std::ranges::max_element(steps);
+  return RequiredStep{*holders[last - steps.begin()], *last};
+}
+
 std::optional<LatestLog> find_latest_log(Joiners joiners) {
-  std::vector<const LogSummary*> logs;
-  std::vector<const Member*> holders;
-  for (const JoinRequest* joiner : joiners) {
-    if (!joiner->log) continue;
-    logs.push_back(&*joiner->log);
-    holders.push_back(&joiner->member);
-  }
+  const auto [logs, holders] = list_logs(joiners);
   if (logs.empty()) return std::nullopt;
   const LogSummary& latest = select_latest_log(logs);
   return LatestLog{*holders[std::ranges::find(logs, &latest) - logs.begin()], latest};

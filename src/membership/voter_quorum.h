@@ -51,6 +51,14 @@ struct LatestLog {
   const LogSummary& log;
 };
 
+struct RequiredStep {
+  const Member& holder;
+  Step step;
+};
+
+/// The greatest of list_required_steps. Nothing if no joiner has a log.
+[[nodiscard]] std::optional<RequiredStep> find_last_required_step(Joiners joiners);
+
 /// As select_latest_log. Returns nothing if no joiner has a log.
 [[nodiscard]] std::optional<LatestLog> find_latest_log(Joiners joiners);
 

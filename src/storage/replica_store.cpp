@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/lineage.h"
 #include "storage/disk_forecast.h"
 
 namespace nudge {
@@ -357,6 +358,7 @@ void ReplicaStore::delete_dropped_segments() {
   if (!running_repairs_.empty()) repair_timer_.start_unless_pending(kDeletionRetryInterval);
   for (const SegmentId& id : std::exchange(batchless_files_, {})) remove_unindexed_file(id);
   std::erase_if(replacement_deadlines_, [&](const auto& entry) { return entry.second < now; });
+  update_unlogged_segments();
   std::erase_if(segments_, [&](const auto& entry) {
     if (!is_deletable(entry.second)) return false;
     // Such a segment has several times the size of the state, which its file's next segment would take at once.
@@ -458,7 +460,18 @@ bool ReplicaStore::may_be_continued(const SegmentIndex& segment) const {
          disk_.get_free_bytes() >= kReservedDiskBytes + kReplicaCount * segment.get_batches().back().get_end_offset();
 }
 
+void ReplicaStore::update_unlogged_segments() {
+  const std::uint64_t restart_count = count_forced_restarts(context_.control.get_generation());
+  if (std::exchange(forced_restart_count_, restart_count) == restart_count) return;
+  for (const auto& [id, segment] : segments_) {
+    // Only this disk's log can show that the writer was a member after the last forced restart.
+    const std::optional<Generation> generation = context_.control.find_stored_generation(id.writer);
+    if (!generation || count_forced_restarts(*generation) != restart_count) unlogged_segments_.insert(id);
+  }
+}
+
 bool ReplicaStore::is_orphaned(const SegmentIndex& segment) const {
+  if (unlogged_segments_.contains(segment.get_id())) return false;
   // A commit counts only the records that members of its epoch have written to members of that epoch.
   const Step last_needed_step = std::max(context_.committed_step, context_.durable_step);
   return std::ranges::all_of(segment.get_batches(),

@@ -119,6 +119,8 @@ class ReplicaStore {
   [[nodiscard]] std::string explain_missing_space(std::uint64_t size_bytes) const;
   /// What a batch of `requester` must leave free for the commits that let retention delete its segment.
   [[nodiscard]] std::uint64_t count_reserved_bytes(const Requester& requester, const SegmentId& id) const;
+  /// Adds to unlogged_segments_ if the log has had a forced restart that this node has not seen yet.
+  void update_unlogged_segments();
   /// True if `segment` has only uncommitted steps, which are stored again because its writer or this replica was lost.
   [[nodiscard]] bool is_orphaned(const SegmentIndex& segment) const;
   /// See precedes_last_kept_commit. False if the disk may need the space.
@@ -138,6 +140,9 @@ class ReplicaStore {
   /// A copy under repair may hold only dropped steps so far. It stays until its deadline, or until its step is dropped.
   std::map<SegmentId, RunningRepair> running_repairs_;
   std::set<SegmentId> inherited_segments_;  ///< Found at start-up. Empty after the first view.
+  /// Their steps may be acknowledged although the log lacks them, since a forced restart need not have all commits.
+  std::set<SegmentId> unlogged_segments_;
+  std::uint64_t forced_restart_count_ = 0;  ///< At the last update_unlogged_segments.
   std::vector<SegmentId> batchless_files_;  ///< Found at start-up, and deleted in the first view.
   std::optional<SegmentId> compaction_output_;
   std::set<std::string> partly_indexed_names_;  ///< Their scan at start-up had a read error.

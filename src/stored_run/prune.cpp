@@ -99,6 +99,19 @@ void check_newest_archived_step(const std::filesystem::path& directory, Step new
   }
 }
 
+/// Throws Error unless the newest step of `run` can be read from `cluster`, or later commits have replaced it.
+void check_newest_committed_step(Cluster& cluster, const StatusReply& run) {
+  const Step step = run.status.committed_step;
+  try {
+    cluster.read_step(step, [](const PatchRecord& /*record*/) {});
+  } catch (const Error& error) {
+    const StatusReply current = cluster.query_current_cluster();
+    // Retention may drop every step before a client has read it. The nodes have then stored later ones.
+    if (!Retention(current.run_settings, current.variables, current.status.committed_step).is_saved(step)) return;
+    throw_error("nothing is deleted, because the newest step {} cannot be read: {}", step, error.what());
+  }
+}
+
 /// The stored archive of a copy is the original's, so without --archive only the copy itself is pruned.
 void drop_inherited_archive(const PruneOptions& options, const StoppedRun* stopped_run, StatusReply& run) {
   const std::string stored_directory = get_setting(run.settings, kArchiveSetting);
@@ -171,6 +184,7 @@ std::string prune_run(const PruneOptions& options) {
   // The coordinator would ignore the rule until the recomputation has ended.
   if (run.status.state == RunState::kRunning && !run.status.reason.empty())
     throw_error("nothing is deleted while the run is {}", run.status.reason);
+  if (cluster) check_newest_committed_step(*cluster, run);
   if (options.is_dry_run) {
     return fmt::format("would delete {}", describe_pruned_steps(rule));
   }

@@ -7,6 +7,6 @@ the run "may be running or may have been killed". After SIGTERM, the archive sho
 **Cause.** `run` follows its nodes as a remote client, which ends such a stop with the state `kPaused`. It passes that
 status to `StoppedArchiver`, which writes `run.outcome` only for a final state.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `run` counts that stop as an end, as it does one that it reads from the directories.
 
-**Test.** `test_archive_records_the_stop_of_a_paused_run`, which is expected to fail.
+**Test.** `test_archive_records_the_stop_of_a_paused_run`.

@@ -8,6 +8,9 @@ former stop, and `watch --archive` ended there without its warning. Once the res
 **Cause.** `run.outcome` counts as long as its step is the archive's newest, and a resume does not replace it at its
 start. An archive that has its final step counts as finished even without that file.
 
-**Fix.** None yet: the bug is open.
+**Fix.** After its first probe, the root of a resume replaces `run.outcome` by one without an end, which has the new final step. Deleting the file would not suffice, since the
+newest manifest has the former final step.
 
-**Test.** `test_archive_of_a_killed_resume_is_not_finished`, which is expected to fail.
+**Cost.** One small read per epoch, and one write per resume. A resume that is killed before its first probe still leaves the former outcome.
+
+**Test.** `test_archive_of_a_killed_resume_is_not_finished`.

@@ -8,6 +8,6 @@ Without the new run, and before inner archives of the stored name could be ignor
 
 **Cause.** `is_superseded` in `StoredCluster::select_archive` asks only whether the stored path has a `run.identity`, and not whose it is.
 
-**Fix.** None yet: the bug is open. The stored archive should supersede another only if it has this run's key.
+**Fix.** The stored archive supersedes another only if it has this run's key and campaign. The key alone was the first guess, but two runs of one input share it.
 
-**Test.** `test_moved_directory_is_read_with_its_damaged_inner_archive`, which is expected to fail.
+**Test.** `test_moved_directory_is_read_with_its_damaged_inner_archive`.

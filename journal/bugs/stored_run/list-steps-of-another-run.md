@@ -7,6 +7,7 @@ run exited with 0, and listed 4, 8, 12 and 14, although that run had ended at st
 
 **Cause.** `list_steps_in_run_archive` opens the stored path with the run's identity, which two runs of one input share.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The steps of an archive of another campaign are not listed. The list then comes from the log, as for an archive that this machine lacks. `export` still reads such an
+archive, because it compares the digest with the run's commit.
 
-**Test.** `test_list_steps_omits_the_steps_of_another_run`, which is expected to fail.
+**Test.** `test_list_steps_omits_the_steps_of_another_run`.

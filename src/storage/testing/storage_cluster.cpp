@@ -60,6 +60,8 @@ class StorageCluster::TestNode final : public ControlPlane {
   [[nodiscard]] bool is_log_available() const override { return true; }
   [[nodiscard]] const RunSettings& get_settings() const override { return log_.settings; }
   [[nodiscard]] const Variables& get_variables() const override { return log_.variables; }
+  [[nodiscard]] Generation get_generation() const override { return {}; }
+  [[nodiscard]] std::optional<Generation> find_stored_generation(NodeId /*member*/) const override { return {}; }
   [[nodiscard]] RunTag get_run_tag() const override { return {}; }
   [[nodiscard]] std::optional<LogHead> build_log_head() const override { return {}; }
   [[nodiscard]] const RunIdentity& get_run_identity() const override { return identity_; }
