@@ -157,7 +157,7 @@ requeue_job() {
   done
 }
 
-# $1 is the last archived step.
+# $1 is the step from which the next job would continue.
 end_job_without_script() {
   # scancel ends the script too.
   [[ $(get_job_state) == RUNNING ]] || return 0
@@ -253,12 +253,22 @@ exit_if_job_ends() {
   local state
   state=$(get_job_state) && [[ $state != RUNNING ]] || return 0
   kill -KILL "$responder_pid"
+  # Slurm starts no further step, so the script can no longer restart the nodes to archive their disks.
+  if ! has_live_node; then archive_remaining_commits; fi
   exit 0
 }
 
-# Runs on each host, in a job step of its own, and ends the job if the script's host has failed.
+archive_remaining_commits() {
+  [[ -d $control_directory ]] && ! has_control_file settled || return 0
+  # The step `archive` has got the same SIGTERM, and may still hold the locks.
+  sleep 0.5
+  (archive_disks) >/dev/null
+}
+
+# Runs on each host, in a job step of its own, and ends the job if the script's host has failed. It archives the disks
+# of dead nodes when the job ends.
 monitor_host() {
-  local hosts step is_interrupted
+  local hosts step own_step is_interrupted
   # A stop signal for the nodes reaches all steps of the job.
   trap '' USR1 INT TERM
   answer_idle_queries &
@@ -275,7 +285,10 @@ monitor_host() {
     fi
     if have_all_hosts_exited || { has_control_file ended && are_all_hosts_idle; }; then
       # SIGTERM also ends these commands, which invalidates their results.
-      if step=$(get_archived_step) && ((!is_interrupted)); then end_job_without_script "$step"; fi
+      if step=$(get_archived_step) && read -r _ _ own_step _ < <(report_disk) && ((!is_interrupted)); then
+        # All monitors archive their disks when the job ends.
+        end_job_without_script $((own_step > step ? own_step : step))
+      fi
     fi
   done
 }
@@ -411,12 +424,16 @@ prepare_control_directory() {
 
 # Runs the nodes on step_hosts with layout_options, which may read task_hosts from descriptor 9, and sets exit_code.
 run_nodes() {
-  local monitor_pid srun_pid
+  local former_monitor_steps srun_pid
   until prepare_control_directory; do sleep 5; done
   # Nodes that stop without a quorum write `ended` only after all nodes have ceased to update the files with this prefix.
   export NUDGE_HEARTBEAT_FILE=$control_directory/heartbeat
+  # The former monitors stay until now, in case Slurm ends the job between two steps of the nodes.
+  stop_monitor_restarts
+  former_monitor_steps=$(list_steps monitor) || true
   start_host_monitors
   monitor_pid=$!
+  cancel_steps <<<"$former_monitor_steps"
   # A stop signal must not kill a node before it has installed its handler.
   srun "${survival_options[@]}" --job-name=nodes --task-epilog="$control_directory/epilog" "${layout_options[@]}" \
     "${binding_options[@]}" --cpus-per-task="$cpus_per_task" bash -c 'trap "" USR1 INT TERM && exec "$@"' bash \
@@ -426,7 +443,12 @@ run_nodes() {
   cancel_remaining_tasks "$srun_pid" &
   exit_code=0
   wait "$srun_pid" || exit_code=$?
-  kill $! "$monitor_pid" 2>/dev/null || true
+  kill $! 2>/dev/null || true
+}
+
+stop_monitor_restarts() {
+  if [[ -n ${monitor_pid:-} ]]; then kill "$monitor_pid" 2>/dev/null || true; fi
+  monitor_pid=''
 }
 
 # True if no task of the last srun was killed, lost with its host or never started.
@@ -434,11 +456,15 @@ have_all_nodes_exited_normally() {
   ((exit_code < 128)) && [[ -z $(subtract_hosts "$step_hosts" "$(ls "$control_directory/exited-hosts")") ]]
 }
 
-# Kills the steps whose name matches the regular expression $1.
-kill_steps() {
-  squeue --steps --noheader --format='%i %j' --jobs "$SLURM_JOB_ID" | awk -v name="^($1)$" '$2 ~ name {print $1}' |
-    xargs --no-run-if-empty scancel --signal=KILL 2>/dev/null || true
+# Prints the ids of the steps named $1.
+list_steps() {
+  squeue --steps --noheader --format='%i %j' --jobs "$SLURM_JOB_ID" | awk -v name="$1" '$2 == name {print $1}'
 }
+
+# Reads the step ids from stdin.
+cancel_steps() { xargs --no-run-if-empty scancel --signal=KILL 2>/dev/null || true; }
+
+kill_steps() { list_steps "$1" | cancel_steps || true; }
 
 # Prints "HOST STATE STEP ANSWER" for this host's data directories. STATE is that of `status`, empty or unreadable.
 # ANSWER is "archived" only if the archive has all that they must keep.
@@ -496,7 +522,7 @@ wait_for_hosts() {
   local start_time_s=$SECONDS job_hosts missing_count timeout_s archive_pid=''
   for ((; ; )); do
     # Tasks that srun could not reach would keep their directories locked.
-    kill_steps 'nodes|monitor'
+    kill_steps nodes
     if job_hosts=$(list_job_hosts) && disk_reports=$(query_disks "$job_hosts") && [[ -n $disk_reports ]]; then
       step_hosts=$(grep --line-regexp --fixed-strings --file=<(list_reporting_hosts "$disk_reports") <<<"$job_hosts")
       missing_count=$(subtract_hosts "$job_hosts" "$step_hosts" | wc --lines)
@@ -575,6 +601,7 @@ prepare_restart() {
 run_nodes_until_end() {
   run_nodes
   while prepare_restart; do run_nodes; done
+  stop_monitor_restarts
 }
 
 # Slurm itself requeues a job that is preempted or whose script's host has rebooted, and may kill the nodes before they

@@ -336,16 +336,59 @@ def test_reboot_of_the_host_of_the_script_loses_no_commit(four_hosts: SlurmClust
     campaign.check_archive_has_all_commits()
 
 
-def test_requeued_job_archives_the_disks_of_the_former_one(four_hosts: SlurmCluster, tmp_path: Path) -> None:
-    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
-    # The suspended script does not restart the nodes, so the job ends between two steps.
-    for pid in four_hosts.list_host_pids(0):
+def kill_nodes_without_restart(slurm: SlurmCluster) -> None:
+    """The suspended script does not restart the nodes, so the job stays between two steps."""
+    for pid in slurm.list_host_pids(0):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if b"slurm_script" in Path(f"/proc/{pid}/cmdline").read_bytes():
                 signal_node(pid, signal.SIGSTOP)
     for host_index in range(4):
+        signal_node(list_node_pids(slurm, host_index)[0], signal.SIGKILL)
+    wait_until(lambda: not any(list_node_pids(slurm, index) for index in range(4)), "the nodes are dead")
+
+
+def test_job_that_ends_between_two_steps_archives_its_commits(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    kill_nodes_without_restart(four_hosts)
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    campaign.check_archive_has_all_commits()
+
+
+@pytest.mark.parametrize("four_hosts", [{"kill_wait_s": 20}], indirect=True)
+def test_job_that_ends_while_its_disks_are_probed_archives_its_commits(four_hosts: SlurmCluster,
+                                                                       tmp_path: Path) -> None:
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1 $2" = "archive --check" ] && touch {tmp_path}/probe && exec sleep 600\n'
+                       f'exec {NUDGE} "$@"\n')
+    wrapper.chmod(0o755)
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4", program=wrapper)
+    for host_index in range(4):
         signal_node(list_node_pids(four_hosts, host_index)[0], signal.SIGKILL)
-    wait_until(lambda: not any(list_node_pids(four_hosts, index) for index in range(4)), "the nodes are dead")
+    wait_until((tmp_path / "probe").exists, "the script probes the disks")
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    campaign.check_archive_has_all_commits()
+
+
+def test_job_without_its_script_archives_the_commits_of_killed_nodes(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    fail_host(four_hosts, 0)
+    campaign.watch.wait_for_more_lines()
+    for pid in [pid for host_index in (1, 2, 3) for pid in list_node_pids(four_hosts, host_index)]:
+        signal_node(pid, signal.SIGKILL)
+    campaign.check_archive_has_all_commits()
+
+
+def test_requeued_job_archives_the_disks_of_the_former_one(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    kill_nodes_without_restart(four_hosts)
+
+    def list_monitor_steps() -> list[str]:
+        rows = four_hosts.run_command("squeue", "--steps", "--noheader", "--format=%i %j").splitlines()
+        return [row.split()[0] for row in rows if row.endswith(" monitor")]
+
+    # They would archive at the end of the job.
+    four_hosts.run_command("scancel", "--signal=KILL", *list_monitor_steps())
+    wait_until(lambda: not list_monitor_steps(), "the monitors are dead")
     campaign.erase_disk(0)
     four_hosts.run_command("scontrol", "requeue", campaign.job_id)
     wait_until(lambda: four_hosts.get_job_state(campaign.job_id) == "PENDING", "the job is requeued")

@@ -3,14 +3,11 @@
 import os
 import signal
 
-import pytest
-
 from cluster_harness import wait_until
 from test_reported_state import NodeProcesses
 from test_unattended import get_watched_pid
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it first waits for nodes that may be restarting too")
 def test_lone_restarted_node_reports_a_pause(processes, data_directory):
     cluster = NodeProcesses(processes, data_directory, 3)
     cluster.start_nodes([0], "--restart")

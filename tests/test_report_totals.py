@@ -4,8 +4,6 @@ import json
 import os
 import signal
 
-import pytest
-
 from cluster_harness import BINARY_DIRECTORY, EXIT_RESUMABLE, SMALL_WORKLOAD, run_nudge, run_program, wait_until
 
 NODE_COUNT = 5
@@ -15,7 +13,6 @@ def read_report(path):
     return json.loads(path.read_text())
 
 
-@pytest.mark.xfail(reason="a kept step's commit includes tasks of later steps", strict=False)
 def test_tasks_after_a_kept_step_are_counted_once_after_a_loss(processes, tmp_path, data_directory):
     program = BINARY_DIRECTORY / "run_ahead_application"
     options = ["--scale", 1, "--commit-interval", 8]

@@ -51,7 +51,7 @@ void StepWindow::add_step_work(Step step, const StepWork& work) {
   if (step <= committed_step_) return;  // An evicted node can learn of a commit that it had no part in.
   if (work.summary.is_marked()) add_marked_step(step);
   PendingCommit& commit = pending_commits_[get_commit_step(step)];
-  commit.unreported_work.applied += work.applied;
+  commit.unreported_work.applied[step] += work.applied;
   commit.unreported_work.summaries[step].merge_summary(work.summary);
   commit.is_reported = false;
   if (work.output.reduction_keys) add_reduction_keys(step, *work.output.reduction_keys);
@@ -59,7 +59,7 @@ void StepWindow::add_step_work(Step step, const StepWork& work) {
 
 void StepWindow::add_remote_bytes(Step step, std::uint64_t size_bytes) {
   if (step <= committed_step_) return;
-  pending_commits_[get_commit_step(step)].unreported_work.applied.remote_halo_bytes += size_bytes;
+  pending_commits_[get_commit_step(step)].unreported_work.applied[step].remote_halo_bytes += size_bytes;
 }
 
 void StepWindow::add_reduction_keys(Step step, const std::vector<ReductionKey>& keys) {
@@ -79,8 +79,7 @@ void StepWindow::add_marked_step(Step step) {
   commit.reported_summaries = take_summaries_through(later.reported_summaries, step);
   commit.unreported_work.summaries = take_summaries_through(later.unreported_work.summaries, step);
   if (commit.unreported_work.summaries.empty()) return;
-  // The measurements are not kept by step, and only their total matters.
-  commit.unreported_work.applied = std::exchange(later.unreported_work.applied, {});
+  move_work_through(step, later.unreported_work.applied, commit.unreported_work.applied);
   commit.is_reported = false;
 }
 

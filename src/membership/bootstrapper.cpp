@@ -128,7 +128,13 @@ RootAnnouncement Bootstrapper::attempt_bootstrap(bool is_founder, std::span<cons
   // All members may be restarting, as after a Rewind. A missing quorum is then no reason for `nudge recover`.
   if (options_.has_been_member && former.empty() && !has_quorum_ && now < founding_time_ + get_startup_timeout()) {
     const std::optional<LatestLog> stored = find_latest_log(joiners);
-    if (!stored || !stored->log.has_outcome) return announce_formation("waiting for the other nodes after a restart");
+    if (!stored || !stored->log.has_outcome) {
+      // Only a Rewind shows that the others are alive.
+      if (joiners.size() >= kMinNodeCount || (stored && stored->log.is_rewound))
+        return announce_formation("waiting for the other nodes after a restart");
+      return announce_pause(describe_node_shortage(list_members(joiners), former, options_.expected_node_count) +
+                            " The others may be restarting too.");
+    }
   }
   if (joiners.size() < kMinNodeCount) return announce_pause(describe_shortage(joiners, former));
   const JoinRequest* self = joiners_.find_joiner(messenger_.get_self());

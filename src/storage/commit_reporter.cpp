@@ -15,7 +15,7 @@ CommitRecord create_commit(const StepReport& total, Step previous_step, std::vec
           .patch_count = total.tally.record_count,
           .size_bytes = total.tally.size_bytes,
           .reductions = std::move(results),
-          .work = total.work.applied};
+          .work = total.applied};
 }
 
 /// `commit` then covers all steps since the previous commit. The log adds the reductions of the checkpoint.
@@ -30,7 +30,8 @@ void prepend_checkpoint(const CommitRecord& checkpoint, CommitRecord& commit) {
 void StepReport::merge_result(const StepReport& other) {
   step = other.step;
   tally += other.tally;
-  work += other.work;
+  applied += other.applied;
+  merge_summaries(summaries, other.summaries);
   domain_count = std::min(domain_count, other.domain_count);
   if (!reduction_keys) reduction_keys = other.reduction_keys;
 }
@@ -79,8 +80,11 @@ void CommitReporter::count_record(const PatchRecord& record) {
 void CommitReporter::finish_step(Step step, FinishedWork work, std::optional<std::vector<ReductionResult>> reductions) {
   if (step <= context_.durable_step) return;
   LocalStep& last = local_steps_[step];
-  last.report.work.applied += work.applied;
-  if (work.applied.task_count > 0 || !work.summaries.empty()) last.is_reported = false;
+  for (const auto& [work_step, applied] : work.applied) {
+    last.applied_work[work_step] += applied;
+    if (applied.task_count > 0) last.is_reported = false;
+  }
+  if (!work.summaries.empty()) last.is_reported = false;
   validator_.add_local_summaries(step, std::move(work.summaries));
   if (reductions && !last.report.reduction_keys) {
     std::ranges::transform(*reductions, std::back_inserter(last.report.reduction_keys.emplace()),
@@ -96,7 +100,7 @@ void CommitReporter::split_commit(Step step, Step later_step) {
   if (later_step != step && validator_.move_local_summaries(later_step, step)) {
     LocalStep& later = local_steps_[later_step];
     LocalStep& local = local_steps_[step];
-    local.report.work.applied += std::exchange(later.report.work.applied, {});
+    move_work_through(step, later.applied_work, local.applied_work);
     local.is_finished = later.is_finished;
     local.is_reported = later.is_reported = false;
   }
@@ -117,7 +121,9 @@ void CommitReporter::report_synced_steps(
     local.is_reported = true;
     context_.sync_callbacks.on_step(step);
     local.report.step = step;
-    local.report.work.summaries = validator_.create_local_report(step);
+    local.report.applied = {};
+    for (const auto& [work_step, applied] : local.applied_work) local.report.applied += applied;
+    local.report.summaries = validator_.create_local_report(step);
     reports_.set_own_report(step, local.report);
   }
   reports_.forward_reports();
@@ -133,7 +139,7 @@ bool CommitReporter::is_report_complete(const StepReport& total) const {
   if (total.tally.token_sum != kTotalToken || !total.reduction_keys) return false;
   // While a mark has reached only some nodes, the summaries are of other steps than the root expects.
   Step step = std::max(context_.durable_step, context_.stored_steps.find_previous(total.step));
-  return std::ranges::all_of(total.work.summaries, [&](const auto& entry) {
+  return std::ranges::all_of(total.summaries, [&](const auto& entry) {
     step = step + 1;
     return entry.first == step && entry.second.is_complete();
   });
@@ -142,7 +148,7 @@ bool CommitReporter::is_report_complete(const StepReport& total) const {
 void CommitReporter::validate_step(Step step) {
   if (step <= context_.durable_step) return;
   const StepReport total = reports_.merge_reports(step);
-  validator_.validate_total(step, total.work.summaries, is_report_complete(total));
+  validator_.validate_total(step, total.summaries, is_report_complete(total));
   propose_complete_steps();
 }
 

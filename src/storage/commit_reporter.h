@@ -16,11 +16,12 @@ namespace nudge {
 struct StepReport {
   Step step;
   RecordTally tally;
-  FinishedWork work;
+  AppliedWork applied;
+  StepSummaries summaries;
   std::optional<std::vector<ReductionKey>> reduction_keys;  ///< The root has the results, or will receive them.
   /// The fewest failure domains that hold one of the records. Zero if one is in the RecordQuarantine.
   std::uint32_t domain_count = kReplicaCount;
-  NUDGE_FIELDS(step, tally, work, reduction_keys, domain_count)
+  NUDGE_FIELDS(step, tally, applied, summaries, reduction_keys, domain_count)
 
   void merge_result(const StepReport& other);
 };
@@ -52,6 +53,7 @@ class CommitReporter {
  private:
   struct LocalStep {
     StepReport report;
+    std::map<Step, AppliedWork> applied_work;  ///< See FinishedWork.
     bool is_finished = false;
     bool is_reported = false;
   };

@@ -47,17 +47,18 @@ struct RecordFilter {
 
 /// What some activations of one commit's steps have done.
 struct FinishedWork {
-  AppliedWork applied;
+  /// By step, since a later keep_step may divide the commit.
+  std::map<Step, AppliedWork> applied;
   /// The commit waits until all are complete. That includes the activations that leave no record.
   StepSummaries summaries;
-
-  FinishedWork& operator+=(const FinishedWork& other) {
-    applied += other.applied;
-    merge_summaries(summaries, other.summaries);
-    return *this;
-  }
-  NUDGE_FIELDS(applied, summaries)
 };
+
+/// Adds the work of the steps up to `last_step` to `target`, and removes it from `source`.
+inline void move_work_through(Step last_step, std::map<Step, AppliedWork>& source,
+                              std::map<Step, AppliedWork>& target) {
+  for (auto entry = source.begin(); entry != source.end() && entry->first <= last_step; entry = source.erase(entry))
+    target[entry->first] += entry->second;
+}
 
 /// Lower bounds over all commits and all records of saved steps, at most 3, as far as the members have detected their
 /// failures.

@@ -11,6 +11,6 @@ bytes are too high as well.
 `CommitReporter::split_commit` move the whole sum to the marked step, because "only their total matters". That sum includes later steps if a patch
 that another node has spawned runs ahead of the node's own patches. After a loss these steps run again, and are counted again.
 
-**Open.** The work would have to be summed by step, as the summaries are.
+**Fix.** A node keeps its applied work by step until it reports it, as it does the summaries. A mark moves only the work of the steps up to it. The report's bytes are unchanged.
 
-**Test.** `test_tasks_after_a_kept_step_are_counted_once_after_a_loss`, expected to fail.
+**Test.** `test_tasks_after_a_kept_step_are_counted_once_after_a_loss`.

@@ -8,7 +8,9 @@ it show the pause and its reason. Nothing is committed meanwhile.
 
 **Cause.** `Bootstrapper::attempt_bootstrap` cannot tell dead nodes from restarting ones, and announces a formation before it counts the joiners.
 
-**Fix.** None yet: the bug is open. It could announce a pause without the advice while fewer than 3 nodes have joined. But `stop` and `--max-pause` act on a pause, so that needs the campaigns
-with a `Rewind`. The former bug, a wrong advice to run `recover`, was worse.
+**Fix.** While fewer than 3 nodes have joined, and none of their logs ends with a `Rewind`, the node announces the pause at once, without the advice. After a `Rewind` it waits as before,
+because `stop` and `--max-pause` act on a pause.
 
-**Test.** `test_lone_restarted_node_reports_a_pause`, which is expected to fail.
+**Cost.** A node that is no voter may restart before it has saved the `Rewind`, and then shows the pause until it has found the others, as a newly started node does.
+
+**Test.** `test_lone_restarted_node_reports_a_pause`.

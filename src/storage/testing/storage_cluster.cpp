@@ -192,7 +192,8 @@ void StorageCluster::compute_step(Step step) {
   for (TestNode* node : nodes) {
     const bool has_patch = std::ranges::any_of(
         holdings_, [node](const auto& entry) { return entry.second.holder == node->messenger.get_self(); });
-    node->storage->finish_step(step, {{.task_count = has_patch ? 1U : 0U}}, std::vector<ReductionResult>{});
+    node->storage->finish_step(step, {.applied = {{step, {.task_count = has_patch ? 1U : 0U}}}},
+                               std::vector<ReductionResult>{});
   }
 }
 
