@@ -15,6 +15,11 @@ constexpr const char* kUniformWorkload = R"(
 mesh = {patches_per_node = 16, patch_cells = 4, fields = 1}
 cost = {min_ms = 3.0, max_ms = 3.0, jitter = 0.0}
 )";
+/// Gets a lattice, whose tiles then stay.
+constexpr const char* kUnevenWorkload = R"(
+mesh = {patches_per_node = 64, patch_cells = 4, fields = 1}
+cost = {min_ms = 0.5, max_ms = 4.0}
+)";
 /// Gets a lattice, and needs loans.
 constexpr const char* kFlareWorkload = R"(
 mesh = {patches_per_node = 30, patch_cells = 4, fields = 1}
@@ -101,6 +106,39 @@ TEST_P(LateNodesTest, StayLateUnderANewRoot) {
               testing::IsEmpty());
 }
 
+class LateLatticeNodesTest : public LateNodesTest {};
+
+TEST_P(LateLatticeNodesTest, GiveTheirTilesToTheNeighborsAndGetThemBack) {
+  const auto get_map = [&]() -> const TileMap& { return get_node(0).get_tile_table().get_last_map(); };
+  const auto list_indices = [&](const TileMap& map) { return map.list_initial_indices(*application_, get_id(5)); };
+  ASSERT_FALSE(get_map().is_compact());
+  TileMap former_map;
+  const auto has_no_tiles = [&] {
+    if (list_indices(get_map()).empty()) return true;
+    former_map = get_map();
+    return false;
+  };
+  get_node(0).set_late_nodes({get_id(5)});
+  ASSERT_TRUE(cluster_->get_simulator().run_until(has_no_tiles, 4s));
+  for (const std::uint64_t index : list_indices(former_map)) {
+    const PatchId patch = application_->get_initial_patch_id(index);
+    EXPECT_THAT(former_map.list_adjacent_owners(*application_, patch),
+                testing::Contains(get_map().find_owner(*application_, patch)));
+  }
+  ASSERT_THAT(get_map().list_divided_residues(*application_), testing::SizeIs(1));
+
+  get_node(0).set_late_nodes({});
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return !has_no_tiles(); }, 4s));
+  std::set<std::uint64_t> residues;
+  for (const std::uint64_t index : list_indices(get_map()))
+    residues.insert(get_map().get_lattice().get_residue(
+        application_->get_tile_position(application_->get_initial_patch_id(index))));
+  EXPECT_THAT(residues, testing::SizeIs(1));
+  EXPECT_THAT(get_map().list_divided_residues(*application_), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, LateLatticeNodesTest, testing::Values(kUnevenWorkload),
+                         [](const auto&) { return "Lattice"; });
 INSTANTIATE_TEST_SUITE_P(Layouts, LateNodesTest, testing::Values(kUniformWorkload, kFlareWorkload),
                          [](const auto& parameter) { return parameter.index == 0 ? "Compact" : "Lattice"; });
 

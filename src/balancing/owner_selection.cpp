@@ -47,6 +47,7 @@ OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_node
     selection.substitutes.emplace(rank, *spare);
     spares.erase(spare);
   }
+  selection.idle_ranks = spares;
 
   // When a bound is reached, the count returns to the middle of its range, so that most changes are substitutions.
   const std::size_t max_spare_count = late_nodes.empty() ? 0 : owners.size() / kOwnersPerSpare;

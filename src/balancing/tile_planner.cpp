@@ -48,7 +48,10 @@ class TilePlanner final : public Planner {
     if (context.view->get_base_step() != Step{}) prediction_error_ = kInitialPredictionError;
   }
 
-  void set_late_nodes(const std::set<NodeId>& late_nodes) override { late_nodes_ = late_nodes; }
+  void set_late_nodes(const std::set<NodeId>& late_nodes) override {
+    late_nodes_ = late_nodes;
+    has_had_late_nodes_ |= !late_nodes.empty();
+  }
 
   Plan create_first_plan(const TileMap& map) override {
     candidate_map_.reset();
@@ -66,6 +69,8 @@ class TilePlanner final : public Planner {
       measure_step_time();
       observe_loads(survey, map);
       candidate_map_ = select_layout(survey, map);
+      is_candidate_new_layout_ = candidate_map_.has_value();
+      if (!candidate_map_) candidate_map_ = restore_residues(map);
       if (candidate_map_ && may_exceed_memory_budget(survey)) {
         has_requested_tiles_ = false;
         return {.request = {.cost = cost_, .overhead_factor = overhead_factor_, .candidate_map = candidate_map_},
@@ -122,6 +127,7 @@ class TilePlanner final : public Planner {
     // Only new ranges take the tiles of an active node without adding halo peers.
     OwnerSelection selection = select_owners(*context_.view, late_nodes_, survey.nodes, map.is_compact());
     substitutes_ = std::move(selection.substitutes);
+    idle_ranks_ = std::move(selection.idle_ranks);
     const std::vector<MoveProblem::Node> former_nodes = std::exchange(nodes_, {});
     for (const Rank rank : selection.owner_ranks) {
       const auto former = std::ranges::lower_bound(former_nodes, rank, {}, &MoveProblem::Node::rank);
@@ -144,6 +150,16 @@ class TilePlanner final : public Planner {
     const auto get_substitute = [&](NodeId owner) { return ids.contains(owner) ? ids.at(owner) : owner; };
     for (TileLoad& tile : survey.tiles) tile.owner = get_substitute(tile.owner);
     map.replace_owners(get_substitute);
+    return map;
+  }
+
+  /// Gives the residues of former late nodes to idle members, whole, which removes the halo peers of their division.
+  [[nodiscard]] std::optional<TileMap> restore_residues(TileMap map) const {
+    if (!has_had_late_nodes_ || is_move_required_ || idle_ranks_.empty()) return std::nullopt;
+    const std::vector<std::uint64_t> residues = map.list_divided_residues(context_.application);
+    if (residues.empty()) return std::nullopt;
+    for (std::size_t index = 0; index < std::min(residues.size(), idle_ranks_.size()); ++index)
+      map.assign_residue(context_.application, residues[index], context_.view->get_id(idle_ranks_[index]));
     return map;
   }
 
@@ -263,6 +279,7 @@ class TilePlanner final : public Planner {
   [[nodiscard]] TileMap adopt_layout(TileMap new_map) {
     for (MoveProblem::Node& node : nodes_) node.seconds = node.lost_seconds = node.imbalanced_step_count = 0;
     max_seconds_ = 0;
+    if (!is_candidate_new_layout_) return new_map;
     schedule_.forget_gains();
     context_.platform.process.log(LogLevel::kInfo, fmt::format("after step {}, the placement changes to {}",
                                                                surveyed_step_, describe_layout(new_map)));
@@ -284,6 +301,11 @@ class TilePlanner final : public Planner {
         mean_seconds_ + std::max(kNoiseFloorShare * get_tolerance() * mean_seconds_, unpredicted_seconds_ / 2)};
     if (is_move_required_ && !has_measured_tasks_) {
       for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
+    }
+    if (!map.is_compact()) {
+      problem.list_heirs = [&](const TileLoad& tile) {
+        return map.list_adjacent_owners(context_.application, tile.patches.first);
+      };
     }
     MovePlan moves = move_tiles(problem, map);
     double profit_seconds = estimate_profit_seconds(moves, 0);
@@ -355,6 +377,9 @@ class TilePlanner final : public Planner {
   double overhead_factor_ = 1;            ///< Likewise.
   std::set<NodeId> late_nodes_;
   std::map<Rank, Rank> substitutes_;  ///< For the surveyed step. See OwnerSelection.
+  std::vector<Rank> idle_ranks_;      ///< Likewise.
+  bool has_had_late_nodes_ = false;
+  bool is_candidate_new_layout_ = false;  ///< Otherwise `candidate_map_` is from restore_residues.
   Step surveyed_step_;
   std::optional<TimePoint> survey_time_;
   double elapsed_step_seconds_ = 0;       ///< Between the last two surveys.
