@@ -57,6 +57,11 @@ class Reducer {
   void forward_partials();
   /// True if this node has contributed to a reduction whose result it does not know.
   [[nodiscard]] bool has_open_contributions() const { return !own_reports_.empty(); }
+  /// True if some of this node's patches have contributed to `key`, and others have yet to.
+  [[nodiscard]] bool is_partly_contributed(ReductionKey key) const {
+    const auto found = own_reports_.find(key);
+    return found != own_reports_.end() && !found->second.is_reported;
+  }
   /// The last step that may start. Ancestors in the tree hold this node's partial results until the slowest node has
   /// contributed, so large ones keep it from running ahead.
   [[nodiscard]] Step find_step_limit() const;

@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxIdleProbeCount = 32;
 /// Lets the event loop serve its sockets between two slices.
 constexpr Duration kBacklogSliceInterval = std::chrono::microseconds(100);
+constexpr Duration kMaxCopyDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -40,6 +41,7 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                .prefetch_destination = [this](PatchId patch) { core_.prefetch_destination(patch); },
                .deliver_state = [this](const RoutedState& state) { receive_state(state); },
                .count_state_bytes = [this] { return core_.get_table().get_live_bytes(); },
+               .find_held_step = [this] { return find_held_step(); },
                .on_congestion_end = [this] { context_.platform.executor.wake_worker(); },
                .on_backlog_load = std::bind_front(&Engine::deliver_loaded_messages, this),
                .on_batch =
@@ -57,11 +59,16 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                       router_.flush();
                     }),
       spawn_timer_(context.platform.clock, [this] { continue_spawn(); }),
-      backlog_timer_(context.platform.clock, [this] { continue_backlog_search(); }) {}
+      backlog_timer_(context.platform.clock, [this] { continue_backlog_search(); }),
+      copy_delay_timer_(context.platform.clock, [this] {
+        undelayed_step_ = kMaxStep;
+        report_progress();
+      }) {}
 
 void Engine::on_view(const ViewPointer& view) {
   const SafePoint safe_point = core_.enter_safe_point();
   is_recovering_ = true;
+  member_count_ = view->get_size();
   router_.reserve_step(core_.get_reserved_step());
   router_.begin_stage(core_.get_newest_stage());
   record_context_.compressor.set_stored_byte_seconds(stored_byte_cost_.estimate_seconds(context_.platform));
@@ -80,7 +87,10 @@ void Engine::on_commit(const CommitRecord& commit) {
   stored_byte_cost_.record_commit(computed_step >= commit.step &&
                                   (computed_step >= window_.get_storage_limit() ||
                                    window_.get_commit_step(commit.step + 1) == window_.get_final_step()));
-  record_context_.compressor.set_stored_byte_seconds(stored_byte_cost_.estimate_seconds(context_.platform));
+  const double byte_seconds = stored_byte_cost_.estimate_seconds(context_.platform);
+  record_context_.compressor.set_stored_byte_seconds(byte_seconds);
+  const double bytes_per_node = static_cast<double>(commit.size_bytes) / static_cast<double>(member_count_);
+  copy_time_ = std::min(from_seconds(byte_seconds * bytes_per_node), kMaxCopyDelay);
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
@@ -182,11 +192,28 @@ std::string Engine::describe_waiting_tasks() const {
 
 void Engine::report_progress() {
   const Step oldest_step = collect_finished_steps();
-  window_.report_steps_before(oldest_step);
+  if (!delay_copies(oldest_step)) window_.report_steps_before(oldest_step);
   if (!is_recovering_) router_.set_oldest_step(oldest_step);
   sampler_.update_progress(oldest_step);
   // The ledgers that were collected just now may complete a reduction, and hold messages.
   if (has_unreported_progress_) schedule_effects();
+}
+
+bool Engine::delay_copies(Step oldest_step) {
+  // All nodes wait for the last contribution, and the copies would take the CPU from it. See journal/long-tail.md.
+  if (oldest_step > undelayed_step_ && reducer_.is_partly_contributed(awaited_key_)) {
+    copy_delay_timer_.start_unless_pending(copy_time_);
+    return true;
+  }
+  undelayed_step_ = oldest_step;
+  copy_delay_timer_.cancel();
+  return false;
+}
+
+std::optional<Step> Engine::find_held_step() const {
+  // The earlier steps need no message of a later one, so this holds up neither them nor the reduction's result.
+  const bool is_behind = get_table().get_oldest_step() < awaited_key_.step;
+  return is_behind && reducer_.is_partly_contributed(awaited_key_) ? std::optional(awaited_key_.step) : std::nullopt;
 }
 
 bool Engine::deliver_message(PatchMessage& message) {

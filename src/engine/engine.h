@@ -109,6 +109,10 @@ class Engine final : private EngineQueries {
   void report_step_failure_if_due();
   /// Tells storage, the router and the sampler which steps are finished here.
   void report_progress();
+  /// True while the copies of the steps before `oldest_step` wait for this node's contribution to `awaited_key_`.
+  bool delay_copies(Step oldest_step);
+  /// See RouteBatcher::HeldStepFunction.
+  [[nodiscard]] std::optional<Step> find_held_step() const;
   bool deliver_message(PatchMessage& message);
   void deliver_results();
   void deliver_loaded_results();
@@ -144,6 +148,10 @@ class Engine final : private EngineQueries {
   TaskLender* lender_ = nullptr;
   LoadSampler sampler_;
   std::optional<StepFailure> step_failure_;
+  ReductionKey awaited_key_;  ///< The newest reduction for which a patch on this node has had to wait.
+  Step undelayed_step_;       ///< The copies of the steps before it are no longer delayed.
+  Duration copy_time_{};      ///< What the copies of the last commit have cost a typical node.
+  std::size_t member_count_ = 1;
   std::size_t unflushed_late_visit_count_ = 0;
   bool has_unflushed_replay_ = false;
   bool is_recovering_ = true;
@@ -162,6 +170,7 @@ class Engine final : private EngineQueries {
   Timer effect_timer_;
   Timer spawn_timer_;
   Timer backlog_timer_;
+  Timer copy_delay_timer_;
   alignas(kCacheLineBytes) std::atomic<bool> was_stopped_ = false;
 };
 

@@ -53,6 +53,7 @@ void Engine::take_ledger(WorkerState& worker) {
   apply_finished_steps(*ledger);
   for (PatchRecord& record : ledger->records) context_.storage.write_record(std::move(record));
 
+  for (const ReductionKey key : ledger->awaited_keys) awaited_key_ = std::max(awaited_key_, key);
   if (std::ranges::any_of(ledger->awaited_keys, [this](ReductionKey key) { return reducer_.has_result(key); }))
     core_.deliver_results();
   for (const ActivationReference reader : ledger->backlog_readers) {

@@ -16,19 +16,25 @@ constexpr Duration kMaxIdleCredit = std::chrono::milliseconds(1);
 
 /// A node that runs lost work again may neither begin a new stage nor become idle for long.
 constexpr std::uint64_t kMaxPendingBatchBytes = 4 << 20;
+/// The bytes of a larger batch cost far more than its message, and should travel beside the computation.
+constexpr std::uint64_t kMaxHeldBatchBytes = 512 << 10;
 
 }  // namespace
 
-RouteBatcher::RouteBatcher(const Platform& platform, SendFunction send_batch)
-    : platform_(platform), send_batch_(std::move(send_batch)), flush_timer_(platform.clock, [this] { flush_due(); }) {}
+RouteBatcher::RouteBatcher(const Platform& platform, SendFunction send_batch, HeldStepFunction find_held_step)
+    : platform_(platform),
+      send_batch_(std::move(send_batch)),
+      find_held_step_(std::move(find_held_step)),
+      flush_timer_(platform.clock, [this] { flush_due(); }) {}
 
 void RouteBatcher::add_group(MessageGroup group) {
   if (group.answers_gather) is_everything_due_ |= std::exchange(reply_stage_, newest_stage_) != newest_stage_;
-  get_batch(group.recipient, group.is_deferrable, group.get_decoded_bytes()).groups.push_back(std::move(group));
+  get_batch(group.recipient, group.step, group.is_deferrable, group.get_decoded_bytes())
+      .groups.push_back(std::move(group));
 }
 
 void RouteBatcher::add_state(NodeId peer, RoutedState state) {
-  get_batch(peer, false, get_size_bytes(state.encoded_state)).states.push_back(std::move(state));
+  get_batch(peer, Step{}, false, get_size_bytes(state.encoded_state)).states.push_back(std::move(state));
 }
 
 void RouteBatcher::clear() {
@@ -68,18 +74,24 @@ void RouteBatcher::flush_due() {
   flush_batches(false);
 }
 
-RouteBatch& RouteBatcher::get_batch(NodeId peer, bool is_deferrable, std::uint64_t added_bytes) {
-  PendingBatch& pending = batches_[peer];
+RouteBatch& RouteBatcher::get_batch(NodeId peer, Step step, bool is_deferrable, std::uint64_t added_bytes) {
+  PendingBatch& pending = batches_.try_emplace(peer, PendingBatch{.oldest_step = step}).first->second;
   pending.size_bytes += added_bytes;
   is_everything_due_ |= pending.size_bytes >= kMaxPendingBatchBytes;
+  pending.oldest_step = std::min(pending.oldest_step, step);
   pending.is_deferrable &= is_deferrable;
   if (!is_deferrable && !urgent_since_) urgent_since_ = platform_.clock.get_time();
   return pending.batch;
 }
 
 void RouteBatcher::flush_batches(bool includes_deferrable) {
+  const std::optional<Step> held_step = find_held_step_();
+  bool holds_urgent_batch = false;
   for (auto position = batches_.begin(); position != batches_.end();) {
-    if (position->second.is_deferrable && !includes_deferrable) {
+    const PendingBatch& pending = position->second;
+    const bool is_held = held_step && pending.oldest_step >= *held_step && pending.size_bytes < kMaxHeldBatchBytes;
+    if (is_held || (pending.is_deferrable && !includes_deferrable)) {
+      holds_urgent_batch |= !pending.is_deferrable;
       ++position;
       continue;
     }
@@ -88,7 +100,7 @@ void RouteBatcher::flush_batches(bool includes_deferrable) {
     NUDGE_CHECK(entry.key() != NodeId{} && entry.key() != platform_.process.get_node_id());
     send_batch_(entry.key(), std::move(entry.mapped().batch));
   }
-  urgent_since_.reset();
+  urgent_since_ = holds_urgent_batch ? std::optional(platform_.clock.get_time()) : std::nullopt;
 }
 
 }  // namespace nudge

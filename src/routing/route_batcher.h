@@ -23,7 +23,11 @@ class RouteBatcher {
  public:
   using SendFunction = std::function<void(NodeId peer, RouteBatch)>;
 
-  RouteBatcher(const Platform& platform, SendFunction send_batch);
+  /// Returns the step whose tasks await a reduction to which this node cannot contribute in full before it has finished
+  /// an earlier step. Until then no flush sends a small batch that has only messages from that step on.
+  using HeldStepFunction = std::function<std::optional<Step>()>;
+
+  RouteBatcher(const Platform& platform, SendFunction send_batch, HeldStepFunction find_held_step);
 
   void add_group(MessageGroup group);
   void add_state(NodeId peer, RoutedState state);
@@ -39,7 +43,7 @@ class RouteBatcher {
   /// While a reduction to which this node has contributed is open, its peers probably wait for that too.
   void set_open_reduction(bool has_open_reduction) { has_open_reduction_ = has_open_reduction; }
 
-  /// Sends everything.
+  /// Sends everything that is not held.
   void flush_all();
   /// For a node that has work.
   void flush_due();
@@ -48,14 +52,16 @@ class RouteBatcher {
   struct PendingBatch {
     RouteBatch batch;
     std::uint64_t size_bytes = 0;
+    Step oldest_step;
     bool is_deferrable = true;
   };
 
-  RouteBatch& get_batch(NodeId peer, bool is_deferrable, std::uint64_t added_bytes);
+  RouteBatch& get_batch(NodeId peer, Step step, bool is_deferrable, std::uint64_t added_bytes);
   void flush_batches(bool includes_deferrable);
 
   const Platform& platform_;
   SendFunction send_batch_;
+  HeldStepFunction find_held_step_;
   std::map<NodeId, PendingBatch> batches_;
   StagePosition newest_stage_;
   std::optional<StagePosition> reply_stage_;  ///< The newest stage at the last reply to a gather.

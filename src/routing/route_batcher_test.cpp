@@ -10,13 +10,16 @@ namespace {
 struct BatchingNode {
   explicit BatchingNode(const Platform& platform)
       : messenger(platform.clock, platform.network, platform.process),
-        batcher(platform, [this](NodeId peer, const RouteBatch& batch) { messenger.send(peer, batch); }) {
+        batcher(
+            platform, [this](NodeId peer, const RouteBatch& batch) { messenger.send(peer, batch); },
+            [this] { return held_step; }) {
     messenger.set_address_resolver([](NodeId /*peer*/) { return "n01:7000"; });
     messenger.subscribe<RouteBatch>([](NodeId /*source*/, const RouteBatch& /*batch*/) {});
     messenger.begin_epoch(Epoch{1}, [] {});
   }
 
   Messenger messenger;
+  std::optional<Step> held_step;
   RouteBatcher batcher;
 };
 
@@ -110,6 +113,27 @@ TEST(RouteBatcherTest, WithinAStageSendsOnlyUrgentBatchesAfterAMultipleOfTheirCo
     pair.simulator.run_for(80 * time_unit);
     EXPECT_EQ(pair.count_sent_batches(), 1);
   }
+}
+
+TEST(RouteBatcherTest, HoldsOnlySmallBatchesWithoutAnEarlierStep) {
+  BatchingPair pair;
+  std::optional<Step>& held_step = pair.sender.get_program<BatchingNode>()->held_step;
+  const auto count_batches_after_flush = [&](Step step, std::size_t payload_bytes) {
+    pair.send_messages(
+        {{.destination = {.step = step}, .payload = Buffer::copy_from(std::vector<std::byte>(payload_bytes))}}, false);
+    pair.get_batcher().flush_all();
+    pair.simulator.run_for(std::chrono::milliseconds(100));
+    return pair.count_sent_batches();
+  };
+  held_step = Step{3};
+  EXPECT_EQ(count_batches_after_flush(Step{3}, 8), 0);
+  EXPECT_EQ(count_batches_after_flush(Step{2}, 8), 1);
+  EXPECT_EQ(count_batches_after_flush(Step{3}, 1 << 20), 2);
+  EXPECT_EQ(count_batches_after_flush(Step{4}, 8), 2);
+  held_step.reset();
+  pair.get_batcher().flush_due();
+  pair.simulator.run_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(pair.count_sent_batches(), 3);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ Router::Router(const Platform& platform, Messenger& messenger, const Application
       spill_files_(spill_files),
       self_(messenger.get_self()),
       callbacks_(std::move(callbacks)),
-      batcher_(platform, std::bind_front(&Router::send_batch, this)),
+      batcher_(platform, std::bind_front(&Router::send_batch, this), callbacks_.find_held_step),
       retained_(spill_files, resident_traffic_bytes, callbacks_.count_state_bytes),
       backlog_(spill_files, resident_traffic_bytes, callbacks_.on_backlog_load),
       send_window_(messenger, spill_files, callbacks_.on_congestion_end),

@@ -39,6 +39,7 @@ class Router {
     /// The same state may be delivered more than once.
     std::function<void(const RoutedState&)> deliver_state;
     std::function<std::uint64_t()> count_state_bytes;  ///< Of this node's patches.
+    RouteBatcher::HeldStepFunction find_held_step;
     std::function<void()> on_congestion_end;
     /// take_backlog_message has these messages again, unless they have been taken.
     std::function<void(const std::vector<PatchMessage>&)> on_backlog_load;
