@@ -74,7 +74,7 @@ HardwareProfile get_mildly_stalling_profile(std::size_t machine_count) {
   profile.packet_cpu_time = 450us;
   profile.late_packet_probability = 0.01;
   profile.host_stalls = HostStallProfile{.median_ratio = 0.008,
-                                         .ratio_sigma = 1.6,
+                                         .ratio_sigma = 1.4,
                                          .correlation_times = {5s, 200s},
                                          .median_duration = 4ms,
                                          .duration_exponent = 0.1};
