@@ -36,6 +36,10 @@ constexpr std::size_t kMaxFinalFaultCount = 3;
 
 const char* get_fault_name(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
 
+bool has_pause_reason(const Machine& machine, std::string_view text) {
+  return SimulatedCluster::find_node(machine)->get_control().get_status().reason.find(text) != std::string::npos;
+}
+
 bool is_outage(FaultKind kind) { return kind >= FaultKind::kSilence && kind <= FaultKind::kDeadPaths; }
 
 }  // namespace
@@ -73,11 +77,19 @@ void FaultInjector::restart_cluster() {
 bool FaultInjector::are_voters_lost() const { return lacks_voter_quorum(cluster_.list_running_machines()); }
 
 bool FaultInjector::recover_if_voters_are_lost() {
-  const auto requests_recovery = [](const Machine* machine) {
-    return SimulatedCluster::find_node(*machine)->get_control().get_status().reason.find("`nudge recover`") !=
-           std::string::npos;
+  const auto requests_recovery = [](const Machine* machine) { return has_pause_reason(*machine, "`nudge recover`"); };
+  const auto requests_node_count = [](const Machine* machine) {
+    return has_pause_reason(*machine, "these with --nodes");
   };
   std::vector<Machine*> machines = cluster_.list_running_machines();
+  // After `recover`, the nodes also wait for the drained ones that their `--nodes` still counts.
+  std::size_t& node_count = cluster_.get_options().node_count;
+  if (machines_.size() < node_count && !machines.empty() && std::ranges::all_of(machines, requests_node_count)) {
+    node_count = machines_.size();
+    log_fault(fmt::format("the operator starts the nodes with --nodes {}", node_count));
+    for (Machine* machine : machines) machine->restart();
+    return true;
+  }
   if (!std::ranges::all_of(machines, requests_recovery) || !are_voters_lost()) return false;
   std::erase_if(machines, [](Machine* machine) {
     VolumeReader disk(machine->get_volume());
