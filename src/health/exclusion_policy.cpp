@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "collective/reduction_routes.h"
 #include "collective/tree.h"
 
 namespace nudge {
@@ -24,6 +25,10 @@ constexpr int kFailedRoundPenalty = 4;
 constexpr int kBackoffFactor = 4;
 /// More than computation can be ahead of storage.
 constexpr std::uint64_t kHandoverStepCount = 12;
+/// A late member that stalls for less of the time keeps its roles.
+constexpr double kMinRoleStalledFraction = 0.1;
+/// The share of a late parent's stalls that delays the steps, if the reductions take another tree.
+constexpr double kBackgroundRoleWeight = 0.1;
 
 }  // namespace
 
@@ -106,19 +111,23 @@ void ExclusionPolicy::select_late_nodes(const std::map<NodeId, WaitSample>& samp
   callbacks_.set_late_nodes(decision->late_nodes);
 }
 
-bool ExclusionPolicy::has_role(NodeId node) const {
-  return node == control_.get_status().coordinator_id || !find_tree_position(*view_, node).children.empty();
+double ExclusionPolicy::get_role_weight(NodeId node) const {
+  if (node == view_->get_id(0) || node == control_.get_status().coordinator_id) return 1;
+  if (find_tree_position(*view_, node).children.empty()) return 0;
+  return choose_reduction_radix(*view_) == kTreeRadix ? 1 : kBackgroundRoleWeight;
 }
 
 void ExclusionPolicy::exclude_late_role_holders() {
   std::set<NodeId> excluded_nodes = degraded_nodes_;
-  double max_stalled_fraction = 0;
+  double lost_fraction = 0;
   for (const NodeId node : selector_.get_late_nodes()) {
-    if (!get_member(node).is_active() || !selector_.is_outlier(node) || !has_role(node)) continue;
-    excluded_nodes.insert(node);
-    max_stalled_fraction = std::max(max_stalled_fraction, selector_.get_stalled_fraction(node));
+    const double stalled_fraction = selector_.get_stalled_fraction(node);
+    if (!get_member(node).is_active() || stalled_fraction < kMinRoleStalledFraction) continue;
+    const double weight = get_role_weight(node);
+    if (weight > 0) excluded_nodes.insert(node);
+    lost_fraction = std::max(lost_fraction, weight * stalled_fraction);
   }
-  role_stall_seconds_ += max_stalled_fraction * to_seconds(timeouts_.sample_interval);
+  role_stall_seconds_ += lost_fraction * to_seconds(timeouts_.sample_interval);
   // An epoch would discard the survey with which the tiles of the late members move.
   if (callbacks_.get_late_nodes() != selector_.get_late_nodes()) return;
   // Half of the price was lost while the members were being measured.

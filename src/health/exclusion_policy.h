@@ -45,7 +45,8 @@ class ExclusionPolicy {
   void select_late_nodes(const std::map<NodeId, WaitSample>& samples, const Progress& start);
   /// A late member has no work, but still delays the others as a tree parent or as the coordinator.
   void exclude_late_role_holders();
-  [[nodiscard]] bool has_role(NodeId node) const;
+  /// The share of the stalls of `node` that delays the steps through its roles.
+  [[nodiscard]] double get_role_weight(NodeId node) const;
   /// Returns true if the node has passed enough rounds.
   [[nodiscard]] bool count_probe_round(NodeId node);
   void readmit_nodes(const std::vector<NodeId>& nodes);

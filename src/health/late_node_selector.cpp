@@ -32,9 +32,11 @@ constexpr double kOutlierDeviationCount = 3;
 /// hypervisor also takes only a third as much from a machine without work.
 constexpr double kWorkingStallWeight = 0.8;
 constexpr double kLateStallWeight = 3;
+/// For this many rounds, that weight also counts in the test for outliers. Most episodes of stalls are shorter.
+constexpr std::int64_t kWeightedOutlierRoundCount = 60;
 /// A change that shortens a phase by this share is made at once. Smaller gains add up until they pay for the change.
 constexpr double kImmediateGainFraction = 0.05;
-constexpr double kChangeCostSeconds = 0.15;
+constexpr double kChangeCostSeconds = 0.3;
 /// A smaller gain is no reason to take work away.
 constexpr double kMinGainFraction = 0.015;
 
@@ -142,7 +144,10 @@ void LateNodeSelector::find_outliers() {
     if (stalls.count_stalls() < kMinOutlierStallCount) continue;
     const double max_fraction = kOutlierFractionFactor * typical_fraction +
                                 kOutlierDeviationCount * std::sqrt(typical_variance / stalls.window_seconds);
-    if (stalls.compute_stalled_fraction() > std::max(max_fraction, kMinOutlierFraction)) outliers_.insert(node);
+    const bool is_weighted = late_nodes_.contains(node) && round_ - state.change_round < kWeightedOutlierRoundCount;
+    if ((is_weighted ? kLateStallWeight : 1) * stalls.compute_stalled_fraction() >
+        std::max(max_fraction, kMinOutlierFraction))
+      outliers_.insert(node);
   }
 }
 

@@ -13,9 +13,10 @@ constexpr std::size_t kDelayGridSize = 64;
 constexpr double kDelayGridMargin = 1.5;
 constexpr double kMaxStalledFraction = 0.8;
 constexpr double kAbsorbedStallShare = 0.5;
-/// Of the waits that stalls do not explain, this share is latency. The rest, such as transfers, grows with a node's
-/// work.
-constexpr double kFixedWaitShare = 0.5;
+/// Waits for transfers and for imbalances grow with a node's work too. So of the time without stalls, this multiple of
+/// the busy time is taken to grow, and at least this share. The rest is latency.
+constexpr double kScalingBusyFactor = 3;
+constexpr double kMinScalingShare = 0.5;
 constexpr int kPhaseBisectionCount = 5;
 constexpr double kMinBusyFraction = 0.02;
 
@@ -169,14 +170,15 @@ PhasePrediction minimize_phase_time(const PhaseModelInput& input) {
   }
   std::ranges::sort(ranking);
 
-  const double busy_seconds = (1 - input.idle_fraction) * input.phase_seconds;
-  const double fixed_seconds = kFixedWaitShare * std::max(input.phase_seconds - stall_seconds - busy_seconds, 0.0);
-  const double total_work = (input.phase_seconds - stall_seconds - fixed_seconds) * current_capacity;
+  const double unstalled_seconds = input.phase_seconds - stall_seconds;
+  const double scaling_seconds = std::clamp(kScalingBusyFactor * (1 - input.idle_fraction) * input.phase_seconds,
+                                            kMinScalingShare * unstalled_seconds, unstalled_seconds);
   PhasePrediction best{.phase_seconds = std::numeric_limits<double>::infinity(), .stall_seconds = stall_seconds};
   std::size_t best_working_count = ranking.size();
   DelayDistribution delays = model.get_ordinary_delays();
   for (std::size_t working_count = 0;; ++working_count) {
-    const double seconds = fixed_seconds + total_work / capacity + delay_weight * model.compute_mean_seconds(delays);
+    const double seconds = unstalled_seconds + scaling_seconds * (current_capacity / capacity - 1) +
+                           delay_weight * model.compute_mean_seconds(delays);
     if (ranking.size() - working_count <= input.max_late_count && seconds <= best.phase_seconds) {
       best.phase_seconds = seconds;
       best_working_count = working_count;
