@@ -13,6 +13,8 @@ constexpr std::size_t kMaxWindowRoundCount = 10;
 constexpr std::size_t kMinWindowRoundCount = 2;
 /// The window shrinks to the rounds whose stalled fraction exceeds that of the older ones by this factor.
 constexpr double kStallOnsetFactor = 4;
+/// It also shrinks to rounds with this many times fewer stalls than expected, if at least as many were expected.
+constexpr double kStallEndFactor = 12;
 
 }  // namespace
 
@@ -67,8 +69,11 @@ StallHistogram StallHistory::build_histogram() const {
   double best_score = 0;
   for (std::size_t round_count = kMinWindowRoundCount; round_count < rounds_.size(); ++round_count) {
     StallHistogram recent = merge_rounds(0, round_count);
+    const StallHistogram older = merge_rounds(round_count, rounds_.size());
+    const double expected_count = older.compute_moment(0) * recent.window_seconds;
+    if (expected_count >= kStallEndFactor * (recent.count_stalls() + 1)) return recent;
     const double increase = recent.remove_longest_stall().compute_stalled_fraction() -
-                            kStallOnsetFactor * merge_rounds(round_count, rounds_.size()).compute_stalled_fraction();
+                            kStallOnsetFactor * older.compute_stalled_fraction();
     // The noise of `increase` falls with the square root of the window.
     const double score = increase * std::sqrt(recent.window_seconds);
     if (score <= best_score) continue;

@@ -34,7 +34,7 @@ struct StallHistogram {
 class StallHistory {
  public:
   void add_round(Duration round_duration, std::span<const Duration> stalls);
-  /// Of the last 10 rounds. If the stalls have increased sharply, only of the 2 or more rounds since then.
+  /// Of the last 10 rounds. If the stalls have changed sharply, only of the 2 or more rounds since then.
   [[nodiscard]] StallHistogram build_histogram() const;
 
  private:
