@@ -58,6 +58,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [id-lookup](id-lookup.md): checking spawned ids at the owners of their tiles.
 - [tree-aggregator](tree-aggregator.md): one mechanism for all reports up the tree.
 - [reduction-latency](reduction-latency.md): radix, mirrors and recursive doubling.
+- [work-before-a-reduction](work-before-a-reduction.md): copies and halos wait for a contribution that all nodes need.
 - [growing-callbacks](growing-callbacks.md): what still grew with the cluster on the root.
 - [scale-limits](scale-limits.md): what limits large clusters of many-worker nodes.
 
@@ -149,6 +150,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [release-0.1-figures](release-0.1-figures.md): all figures of that release.
 - [figures-before-0.2](figures-before-0.2.md): the figures that release 0.2 replaced.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 499 machines beside its limit, by phase and by cause.
+- [long-tail](long-tail.md): stalling machines, and the tables before and after the work on them.
 - [many-core-time](many-core-time.md): the same for the light cases on many-core nodes.
 - [separate-machines](separate-machines.md): release 0.2 on separate machines, with failures and hard cases.
 - [stencil-application](stencil-application.md): a synthetic application that exposes errors.

@@ -200,7 +200,8 @@ void Engine::report_progress() {
 }
 
 bool Engine::delay_copies(Step oldest_step) {
-  // All nodes wait for the last contribution, and the copies would take the CPU from it. See journal/long-tail.md.
+  // All nodes wait for the last contribution, and the copies would take the CPU from it. See
+  // journal/work-before-a-reduction.md.
   if (oldest_step > undelayed_step_ && reducer_.is_partly_contributed(awaited_key_)) {
     copy_delay_timer_.start_unless_pending(copy_time_);
     return true;
