@@ -66,8 +66,11 @@ CloudDeposits::CloudDeposits(const PatchStage& stage, Field field, int ghost_wid
 void CloudDeposits::find_face_levels(const PatchStage& stage) {
   face_levels_.fill({geometry_.level, geometry_.level});
   // Along an unrefined axis the clouds of two levels balance, but in a subcycle only when both substeps have ended.
-  for (int axis = 0; axis < 3; ++axis)
+  for (int axis = 0; axis < 3; ++axis) {
     separates_levels_[axis] = spec_.level_shifts[axis] != 0 || stage.get_operation().scope.is_in_subcycle;
+    if (spec_.level_shifts[axis] != 0 || stage.program.topology.get_options().root_patches[axis] > 1)
+      neighbor_faces_ |= 3U << 2 * axis;
+  }
   unsigned level_faces = 0;
   for (const Link& link : stage.get_links()) {
     const int axis = link.get_face_axis();
@@ -129,14 +132,17 @@ CloudDeposits::Cloud CloudDeposits::create_cloud(const Point& position, int comp
     const bool is_outside = coordinate < 0 || coordinate >= geometry_.patch_shape[axis];
     const int face_level = face_levels_[axis][int{2 * coordinate >= geometry_.patch_shape[axis]}];
     coordinates[axis] = coordinate;
-    cloud.has_unknown_level |= is_outside;
-    near_face_count += int{coordinate < 1 || coordinate > geometry_.patch_shape[axis] - 1};
+    if ((neighbor_faces_ >> 2 * axis & 1U) != 0) {
+      cloud.has_unknown_level |= is_outside;
+      near_face_count += int{coordinate < 1 || coordinate > geometry_.patch_shape[axis] - 1};
+    }
     // The position's own patch would use its own cells.
     if (is_outside && cloud.level == geometry_.level) cloud.level = face_level;
     if (!is_outside && separates_levels_[axis]) cloud.mirrored_axes |= 1U << axis;
     is_clamped[axis] = face_level != geometry_.level && (is_outside || std::popcount(faces) == 1);
   }
-  cloud.has_unknown_level &= near_face_count > 1;
+  cloud.has_unknown_level &=
+      near_face_count > 1 && (rules_.level_dependent_faces >> (faces & neighbor_faces_) & 1U) != 0;
   for (int axis = 0; axis < spec_.dimension_count; ++axis) {
     const double ratio = get_refinement_ratio(cloud.level, axis);
     double coordinate = coordinates[axis] * ratio;

@@ -53,6 +53,9 @@ class CloudDeposits {
   bool forwards_positions_;
   std::vector<CellDeposit> point_deposits_;
   std::array<bool, 3> separates_levels_{};  ///< By axis: no cloud crosses a face to another level.
+  /// Bit 2 * axis + side is set unless one patch spans the axis. A twist-shift keeps an even density only if all
+  /// positions along such an axis are treated alike.
+  unsigned neighbor_faces_ = 0;
   /// By axis and side: the neighbor's level if separates_levels_, and otherwise the patch's.
   std::array<std::array<int, 2>, 3> face_levels_{};
   std::vector<double> corrections_;

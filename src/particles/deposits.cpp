@@ -170,6 +170,7 @@ void estimate_deposits(const PatchStage& stage, TaskContext& task, const Deposit
                                                  .subspan(target.estimate_offset_bytes, spec.get_size_bytes()));
   for (CellDeposit deposit : deposits) {
     if (deposit.field_index != target.field.index) continue;
+    if (deposit.level == CellDeposit::kPointLevel) deposit.level = static_cast<std::int8_t>(geometry.level);
     for (int axis = 0; axis < geometry.dimension_count; ++axis) {
       const double lower = geometry.lower[axis];
       const double upper = lower + geometry.patch_shape[axis] * geometry.cell_size[axis];

@@ -120,6 +120,35 @@ TEST(Deposits, ReachTheMidpointHalosIfAnEarlierKernelCreatesTheirParticles) {
   EXPECT_THAT(list_field_values(run_simulation(simulation, 4, true).back(), kDepositField), Each(DoubleNear(4, 1e-10)));
 }
 
+TEST(Deposits, IntoSeveralFieldsReachTheMidpointHalosOfEach) {
+  Simulation<2> simulation({.root_patches = {2, 2}, .patch_cells = 4, .max_level = 2});
+  const std::array fields{simulation.add_field("density", {.halo_width = 1, .component_count = 2}),
+                          simulation.add_field("energy", {.halo_width = 1})};
+  simulation.set_initializer([](Region&) {});
+  simulation.set_refinement_criterion(create_random_criterion(1));
+  simulation.add_subcycle([&] {
+    for (const Field field : fields) {
+      const int component_count = field == fields[0] ? 2 : 1;
+      simulation.add_flux_update("diffuse", field, 1e-3, [=](Region& region, int axis, const OutputView& flux) {
+        region.for_each_face(axis, [&, u = region.read(field)](const Index& face) {
+          for (int component = 0; component < component_count; ++component)
+            flux(face, component) = u(shift_index(face, axis, -1), component) - u(face, component);
+        });
+      });
+      const auto deposit = [=](ParticleRegion& region) {
+        for_each_quadrature_point(region, [&](const Point& position, double volume) {
+          for (int component = 0; component < component_count; ++component)
+            region.deposit(field).add(position, component_count * region.get_step_fraction() * volume, component);
+        });
+      };
+      simulation.add_particle_kernel("deposit", deposit).adds_to(field);
+    }
+  });
+  const StepSnapshot step = run_simulation(simulation, 4, true).back();
+  EXPECT_THAT(list_field_values(step, fields[0]), Each(DoubleNear(8, 1e-10)));
+  EXPECT_THAT(list_field_values(step, fields[1]), Each(DoubleNear(4, 1e-10)));
+}
+
 /// Has a fine stripe, and a beam that moves half a coarse cell per step and deposits a source of 1.
 std::vector<double> deposit_beam(bool is_subcycled, double deposit_fraction) {
   struct Beam {
@@ -190,7 +219,6 @@ TEST(Deposits, AfterAMoveAreEvenAtTheCornersOfLevels) {
   }
 }
 
-// Expected to fail: see the known issues in README.md.
 TEST(Deposits, BeyondThePatchAreEvenAtACornerWithOneGhostLayer) {
   Simulation<2> simulation({.root_patches = {2, 2}, .patch_cells = 4, .max_level = 1, .refine_initial_state = true});
   simulation.add_field("density");
@@ -208,7 +236,85 @@ TEST(Deposits, BeyondThePatchAreEvenAtACornerWithOneGhostLayer) {
   };
   simulation.add_particle_kernel("deposit", deposit).writes(kDepositField);
   const std::vector<double> density = list_field_values(run_simulation(simulation, 2).back(), kDepositField);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(density, Each(DoubleNear(1, 1e-12))), "density");
+  EXPECT_THAT(density, Each(DoubleNear(1, 1e-12)));
+}
+
+/// A lattice of points with 2 components is shifted by half of the finest cell. Returns their densities as deposited
+/// by the patches of the former positions, and by those of the new ones.
+std::array<std::vector<double>, 2> deposit_shifted_lattice(int seed) {
+  struct Marker {
+    Point position;
+    ParticleId id;
+  };
+  std::mt19937 random(seed);
+  const int dimension_count = seed % 4 == 3 ? 3 : 2;
+  const bool has_twist = seed % 3 == 1, has_transform = seed % 3 == 2;
+  MeshOptions options{.root_patches = {2, 2, 2}, .patch_cells = 4, .max_level = 4 - dimension_count};
+  if (has_twist && dimension_count == 2) add_twist_connection(options, 0.23);
+  if (has_twist && dimension_count == 3) {
+    options.root_patches[2] = 1;
+    options.refined_axes[2] = false;
+    options.connections = {
+        {.axis = 1, .from = {{0, 1, 0}, {2, 2, 1}}, .twist_shift = TwistShift{2, [](const Point&) { return 0.23; }}}};
+  }
+  if (has_transform) {
+    // A rotation by a right angle, which is not its own inverse.
+    const auto rotate_values = [](const ConnectionValues& face) {
+      const double sign = face.is_upper ? -1 : 1;
+      face.box.for_each_index([&](const Index& index) {
+        face.values(index, 1) = sign * std::exchange(face.values(index, 0), -sign * face.values(index, 1));
+      });
+    };
+    options.connections = {{.axis = 1, .from = {{0, 1, 0}, {2, 2, dimension_count - 1}}, .transform = rotate_values}};
+  }
+  SimulationBase simulation(dimension_count, options);
+  const std::array fields{simulation.add_field("actual", {.component_count = 2}),
+                          simulation.add_field("expected", {.component_count = 2})};
+  const auto markers = simulation.add_particles<Marker>("markers");
+  simulation.set_initializer([](Region&) {});
+  simulation.set_refinement_criterion(create_random_criterion(seed));
+  const int point_count = dimension_count == 2 ? 64 : 32;
+  const Index shift{random() % 2 == 0 ? -1 : 1, random() % 2 == 0 ? -1 : 1, dimension_count == 3 ? 1 : 0};
+  const auto deposit = [=](ParticleRegion& region) {
+    const PatchGeometry& patch = region.get_geometry();
+    Box points = get_cell_box({});
+    for (int axis = 0; axis < dimension_count; ++axis) {
+      points.lower[axis] = static_cast<int>(std::lround(patch.lower[axis] * point_count));
+      points.upper[axis] = points.lower[axis] + static_cast<int>(std::lround(4 * patch.cell_size[axis] * point_count));
+    }
+    const auto get_position = [=](const Index& point) {
+      return Point{(point[0] + 0.5) / point_count, (point[1] + 0.5) / point_count, (point[2] + 0.5) / point_count};
+    };
+    // A twist-shift smooths the amounts of a cell, so those are even.
+    const auto get_amount = [&](const Index& point) {
+      const auto wrap_index = [&](int axis) { return (point[axis] + point_count) % point_count; };
+      const double amount = has_twist ? 1 : hash_to_unit({wrap_index(0), wrap_index(1), wrap_index(2)});
+      return amount * region.get_step_fraction() / std::pow(point_count, dimension_count);
+    };
+    points.for_each_index([&](const Index& point) {
+      const Index next{point[0] + shift[0], point[1] + shift[1], point[2] + shift[2]};
+      const Index former{point[0] - shift[0], point[1] - shift[1], point[2] - shift[2]};
+      region.deposit(fields[0]).add(get_position(next), get_amount(point));
+      const bool has_crossed = has_transform && (former[1] < 0 || former[1] >= point_count);
+      region.deposit(fields[1]).add(get_position(point), (has_crossed ? shift[1] : 1) * get_amount(former),
+                                    int{has_crossed});
+    });
+  };
+  const auto add_body = [&] {
+    auto kernel = simulation.add_particle_kernel("deposit", deposit);
+    kernel.adds_to(fields[0], 1 + static_cast<int>(random() % 2)).adds_to(fields[1]);
+    if (random() % 2 == 0) kernel.moves(markers);
+  };
+  random() % 2 == 0 ? simulation.add_subcycle(add_body) : add_body();
+  const StepSnapshot step = run_simulation(simulation, 4).back();
+  return {list_field_values(step, fields[0]), list_field_values(step, fields[1])};
+}
+
+TEST(Deposits, BeyondThePatchEqualThoseOfThePatchThatHoldsThePosition) {
+  for (int seed = 0; seed < 36; ++seed) {
+    const auto [actual, expected] = deposit_shifted_lattice(seed);
+    EXPECT_THAT(actual, testing::Pointwise(DoubleNear(1e-11), expected)) << "seed " << seed;
+  }
 }
 
 // Expected to fail: see the known issues in README.md.

@@ -128,7 +128,7 @@ void ExchangeOperation::compile(Program& program) {
 }
 
 int ExchangeOperation::count_usual_rounds(const Program& program) const {
-  if (get_outputs().forwards_positions && !get_outputs().has_wide_deposits)
+  if (get_outputs().forwards_positions && (!get_outputs().has_wide_deposits || scope.is_in_subcycle))
     return std::max(get_outputs().max_crossing_count.value_or(0), 2 * program.topology.get_dimension_count());
   if (const std::optional<int> count = get_outputs().max_crossing_count)
     return std::max(*count, program.topology.get_dimension_count());

@@ -17,11 +17,11 @@ constexpr std::uint64_t kBatchAllowanceBytes = 8 << 20;
 
 void ParticleKernel::compile(Program& program) {
   ExchangeOperation::compile(program);
-  // That can take twice the usual rounds. A kernel pays for them only if it declares positions far outside the patch.
-  const bool has_reduction = outputs_.moves_particles && !outputs_.max_crossing_count;
-  const auto needs_positions = [&](const DepositTarget& target) { return has_reduction || target.ghost_width > 1; };
-  outputs_.forwards_positions = std::ranges::any_of(outputs_.deposits, needs_positions) && !scope.is_in_subcycle &&
-                                program.topology.get_options().max_level > 0 && !program.topology.has_transforms();
+  // That can take twice the usual rounds, which a kernel with a reduction runs only when it needs them.
+  const bool has_reduction = outputs_.moves_particles && !outputs_.max_crossing_count && !scope.is_in_subcycle;
+  const auto has_ghosts = [](const DepositTarget& target) { return target.ghost_width > 0; };
+  outputs_.forwards_positions =
+      std::ranges::any_of(outputs_.deposits, has_ghosts) && program.topology.get_options().max_level > 0;
   outputs_.has_wide_deposits |= outputs_.forwards_positions && has_reduction;
   outputs_.transit_block =
       program.reserve_block(fmt::format("particles in transit {}", scope.is_in_subcycle ? index : 0));

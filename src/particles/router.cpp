@@ -244,14 +244,18 @@ bool ParticleRouter::split_deposit(const CellDeposit& deposit, int level) {
 void ParticleRouter::cross_face(const PatchFaces::Neighbor& neighbor, CellDeposit& deposit) const {
   if (neighbor.connection != nullptr && neighbor.connection->twist_shift) {
     const int axis = neighbor.connection->twist_shift->axis;
-    // In the order of a mirrored deposit, the center may still lie beyond a wall, where the distance is undefined.
-    Point point = deposit.mirrored_axes != 0 ? clamp_position(faces_.get_bounds(), deposit.center) : deposit.center;
+    // Such a center may still lie beyond a wall, where the distance is undefined.
+    const bool needs_clamp = deposit.mirrored_axes != 0 || deposit.level == CellDeposit::kPointLevel;
+    Point point = needs_clamp ? clamp_position(faces_.get_bounds(), deposit.center) : deposit.center;
     point[axis] = deposit.center[axis];
     deposit.twisted_axis = static_cast<std::int8_t>(axis);
     deposit.center[axis] += faces_.compute_twist(neighbor, point);
   }
-  if (neighbor.connection != nullptr && neighbor.connection->transform)
-    deposit.transformed_faces |= 1U << (2 * neighbor.side.axis + int{!neighbor.side.is_upper});
+  if (neighbor.connection != nullptr && neighbor.connection->transform) {
+    // Part of the cloud of a position may return through the face by which that has entered.
+    const int exit_face = 2 * neighbor.side.axis + int{neighbor.side.is_upper};
+    deposit.transformed_faces ^= 1U << ((deposit.transformed_faces >> exit_face & 1U) != 0 ? exit_face : exit_face ^ 1);
+  }
   deposit.center = neighbor.convert_position(deposit.center);
 }
 
@@ -277,17 +281,20 @@ void ParticleRouter::route_deposit(CellDeposit deposit) {
     }
   }
   if (deposit.level != CellDeposit::kPointLevel) return get_own_parcel().add_deposit(deposit, Delivery::kArrived);
-  CloudDeposits& clouds =
-      clouds_.try_emplace(deposit.field_index, stage_, Field{deposit.field_index}, 1, nullptr, false).first->second;
+  const std::pair key{deposit.field_index, deposit.transformed_faces};
+  CloudDeposits& clouds = clouds_.try_emplace(key, stage_, Field{deposit.field_index}, 1, nullptr, false).first->second;
   clouds.share_between_levels(deposit.center, deposit.amount, static_cast<int>(deposit.component));
 }
 
 void ParticleRouter::route_clouds() {
-  if (clouds_.empty()) return;
-  Parcel parcel;
-  for (const auto& [field_index, clouds] : clouds_) clouds.add_sparse_amounts(parcel);
-  for (const CellDeposit& deposit : view_as<CellDeposit>(parcel.get_section(get_deposit_section(Delivery::kInTransit))))
-    route_deposit(deposit);
+  for (const auto& [key, clouds] : clouds_) {
+    Parcel parcel;
+    clouds.add_sparse_amounts(parcel);
+    for (CellDeposit deposit : view_as<CellDeposit>(parcel.get_section(get_deposit_section(Delivery::kInTransit)))) {
+      deposit.transformed_faces = key.second;
+      route_deposit(deposit);
+    }
+  }
 }
 
 }  // namespace nudge::mesh

@@ -60,8 +60,8 @@ class ParticleRouter {
   int stream_operation_;
   std::span<Parcel> parcels_;
   std::vector<std::byte> particle_;
-  std::vector<Point> waypoints_;                   ///< Of particle_.
-  std::map<std::uint32_t, CloudDeposits> clouds_;  ///< By field index.
+  std::vector<Point> waypoints_;                                           ///< Of particle_.
+  std::map<std::pair<std::uint8_t, std::uint8_t>, CloudDeposits> clouds_;  ///< By field and transformed_faces.
   double remaining_round_count_ = 0;
 };
 

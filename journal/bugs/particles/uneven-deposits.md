@@ -13,9 +13,18 @@ any arrangement of levels. That needs the unrefined axes last: across those, a c
 
 A position beyond the patch, as after a move, had the cloud of the wrong level, which gave 0.75 and 1.25 by a calculation. It now gets the cells of the neighbor.
 That still left 0.375 to 1.125 at a corner for a diagonal shift of one fine cell, because the diagonal level is unknown. So near a corner the position itself travels, and
-its patch forms the cloud. That takes up to two rounds per axis. A kernel with the reduction of `moves` gets a further stage when it needs one, and a kernel with a
-`ghost_width` above 1 always runs those rounds. **Open:** other kernels would pay although they rarely deposit outside the patch. In a subcycle the
-positions would wait for other levels, and a cloud that returns through a transform would need its inverse. Those cases keep the approximation.
+its patch forms the cloud. That takes up to two rounds per axis. A kernel with the reduction of `moves` gets a further stage when it needs one. Every other
+kernel with ghost cells always runs those rounds.
+
+At first that was left out for a `ghost_width` of 1, subcycles, twist-shifts and transforms. It now applies to all:
+
+- In a subcycle a position waits for a coarser neighbor, as the amount of a cell does.
+- A cloud inherits the transforms that its position has crossed. The part that returns through such a face cancels that transform, so no inverse is needed.
+- With a twist-shift, my first version made the density uneven in every run. A position that travels is shifted as a point, and an amount as a cell, and positions
+  near the ends of the twisted axis took the first way and all others the second. An axis that one patch spans now has no say in that choice.
+
+The independent answer is the same lattice of random amounts, deposited by the patches that hold the positions. All of 1,200 random programs agree with it to 1e-11,
+against 33 of 96 before. On a mesh with levels, such kernels now take 4 rounds instead of 2 or 3 in 2D, and 6 instead of 3 or 4 in 3D. Not timed.
 
 ## The axis of a cylinder: 13/12
 
