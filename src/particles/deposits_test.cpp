@@ -317,6 +317,10 @@ TEST(Deposits, BeyondThePatchEqualThoseOfThePatchThatHoldsThePosition) {
   }
 }
 
+TEST(Deposits, OfABeamAtTheMiddleOfTheMoveAreNearlyEvenInASubcycle) {
+  EXPECT_THAT(deposit_beam(true, 0.5), Each(DoubleNear(1, 0.02)));
+}
+
 // Expected to fail: see the known issues in README.md.
 TEST(Deposits, OfABeamAreEvenInASubcycle) {
   const std::vector<double> source = deposit_beam(true, 0);

@@ -138,6 +138,8 @@ KrylovUpdate KrylovControl::plan_update(std::string_view name, double tolerance,
   } else if (window_offset == 0) {
     if (cycle > first_cycle_ && recent_norms_.back() > kStallReduction * window_start_norm_) handle_stall(update.step);
     window_start_norm_ = recent_norms_.back();
+  } else if (window_offset == 1 && phase_ == Phase::kStationary) {
+    window_start_norm_ = std::max(window_start_norm_, recent_norms_.back());
   }
   return update;
 }
@@ -147,6 +149,9 @@ void KrylovControl::handle_stall(KrylovStep& step) {
     step.action = KrylovAction::kSurvey;
   } else if (phase_ == Phase::kBeforeGmres) {
     phase_ = Phase::kGmres;
+    step.action = KrylovAction::kCycleOnResidual;
+  } else if (phase_ == Phase::kGmres && options_.is_stiff) {
+    phase_ = Phase::kStationary;
     step.action = KrylovAction::kCycleOnResidual;
   } else {
     phase_ = Phase::kAfterGmres;
@@ -193,12 +198,22 @@ KrylovUpdate KrylovControl::plan_test(std::string_view name, double tolerance, s
   return {{.length = 1, .action = KrylovAction::kCycleOnResidual}};
 }
 
+/// A direction has the constant of each nearly singular region, whose rounding errors can have an image far above the
+/// residual. A minimal residual then needs a step of 0. The full step gives the constants, and the next cycles remove
+/// that image. See journal/bugs/solvers/nearly-singular-solves.md.
+KrylovUpdate KrylovControl::plan_full_step(std::span<const double> products) {
+  const double square_sum = products[kResidualSquared] + products[kImageSquared];
+  recent_norms_.back() = std::sqrt(std::abs(square_sum - 2 * products[kResidualImage]) + kProductError * square_sum);
+  return {{.length = 1, .action = KrylovAction::kCycleOnResidual}};
+}
+
 KrylovUpdate KrylovControl::plan_direction(std::span<const double> products) {
   // The estimate of the previous cycle includes kProductError, so it cannot detect an exact solution.
   if (products[kResidualSquared] == 0) {
     recent_norms_.back() = 0;
     return {};
   }
+  if (phase_ == Phase::kStationary) return plan_full_step(products);
   std::span<const double> projections = products.subspan(kFirstProjection);
   double orthogonal_share = 1 - compute_inner_product(projections, projections) / products[kImageSquared];
   if (orthogonal_share < kMinOrthogonalShare) {

@@ -114,14 +114,15 @@ class KrylovControl {
   [[nodiscard]] bool uses_gmres() const { return phase_ == Phase::kGmres; }
 
  private:
-  /// Each stall leads to the next phase. After a stall of GMRES, which is expensive, the problem probably has no
-  /// solution.
+  /// Each stall leads to the next phase. Only a stiff problem has kStationary, whose steps all have the length 1. After
+  /// that, or a stall of GMRES, which is expensive, the problem probably has no solution.
   // NOLINTNEXTLINE(performance-enum-size): KrylovControl must have no padding.
-  enum class Phase : std::uint32_t { kBeforeRestart, kBeforeGmres, kGmres, kAfterGmres };
+  enum class Phase : std::uint32_t { kBeforeRestart, kBeforeGmres, kGmres, kStationary, kAfterGmres };
 
   void handle_stall(KrylovStep& step);
   [[nodiscard]] KrylovUpdate plan_guess(double tolerance, std::span<const double> products);
   [[nodiscard]] KrylovUpdate plan_test(std::string_view name, double tolerance, std::span<const double> products);
+  [[nodiscard]] KrylovUpdate plan_full_step(std::span<const double> products);
   [[nodiscard]] KrylovUpdate plan_direction(std::span<const double> products);
 
   double reference_norm_;

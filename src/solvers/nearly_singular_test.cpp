@@ -72,6 +72,20 @@ TEST(NearlySingularSolve, FindsTheMeanOfEachDisconnectedRegion) {
   }
 }
 
+TEST(NearlySingularSolve, GivesEachVeryStiffRegionTheMeanOfItsSource) {
+  for (const auto& [b, max_level] : {std::pair{1e15, 0}, {1e16, 2}, {1e18, 1}}) {
+    TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 8, .max_level = max_level, .boundaries = kAllWalls});
+    const Field solution = mesh.add_field(get_noise);
+    const Field source = mesh.add_field([](const Point& point) { return 4 * point[0] + point[1]; });
+    const Field faces =
+        mesh.add_field([b = b](const Point& point) { return point[0] == 0.5 ? 0 : b; }, {.face_axis = 0});
+    mesh.simulation.add_elliptic_solve("solve", {.solution = solution, .source = source, .a = 1.0, .b = {faces, b}});
+    ASSERT_EQ(mesh.get_error_message(), "") << b;
+    EXPECT_LT(mesh.measure_max_error(solution, [](const Point& point) { return point[0] < 0.5 ? 1.5 : 3.5; }), 1e-10)
+        << b;
+  }
+}
+
 // Expected failure: see journal/bugs/solvers/nearly-singular-solves.md.
 TEST(NearlySingularSolve, ConvergesForDisconnectedRegionsAtAnyStiffness) {
   TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 8, .boundaries = kAllWalls});

@@ -33,9 +33,26 @@ limit is 1e-24. Other diagonals keep their bits.
 **A mistake on the way.** Two more work blocks moved the id of the stored gather tree of each later solve, so stored runs of the edge
 example would not have resumed. Its digest showed it. `KeepsTheBlockIdsOfTheStoredGatherTrees` now guards the ids.
 
-**Still open.** All 34 failures have several such modes, from disconnected regions or from planes that are split by a refinement, and
+**Full steps.** All 34 failures have several such modes, from disconnected regions or from planes that are split by a refinement, and
 a L^2 / b of at most 1e-10, nearly all 1e-12 or less. The rounding of a direction's constant then has an image as large as the source.
-The step fails. A fix would have to label the regions. `ConvergesForDisconnectedRegionsAtAnyStiffness` is an expected failure.
+I thought that a fix would have to label the regions. But the directions are right: only the minimal residual refuses them, with a
+step of 0. That image sums to 0 in each region, so later cycles remove it. A stiff solve whose GMRES has stalled now takes steps of
+length 1, until those stall too. The table has the failures among 600 random problems in 2D and 3D, with a near 1 and up to 3 levels.
+
+| largest b | 1e11 to 1e14 | to 1e17 | to 1e20 | to 1e23 | above |
+|---|---|---|---|---|---|
+| regions, before | 11 of 60 | 56 of 62 | 62 of 64 | 59 of 60 | all |
+| regions, full steps | 0 | 0 | 2 | 39 | all |
+| split planes, before | 1 of 22 | 16 of 16 | all | all | all |
+| split planes, full steps | 0 | 3 | all | all | all |
+
+In 1,200 more from 1e13 to 1e23, the mean of a region is within 1.3e-10 of the exact one, and that of a plane within 2e-8. Among 1,200 with
+contrasts of up to 1e10 the failures fall from 372 to 51, and no solve fails that converged before. Such a solve first spends up to 48 cycles
+on stalls. A solve that never gets there keeps its bits.
+
+**Still open.** Beyond that, the algebraic multigrid takes the modes for a null space. A limit of 1e-29 in place of 1e-24 solves regions up to
+about 1e25, but accepts errors of 2e-6, because the rounding of the residual's sums then exceeds the source. A failed step is better, so
+`ConvergesForDisconnectedRegionsAtAnyStiffness`, with b = 1e30, is still an expected failure.
 
 **Cost.** In instructions of `reference`, with the bounds of the solution: 1.1% of the blob example and 0.3% of the edge example. Their
 digests did not change.
