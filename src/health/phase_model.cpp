@@ -17,6 +17,10 @@ constexpr double kAbsorbedStallShare = 0.5;
 /// the busy time is taken to grow, and at least this share. The rest is latency.
 constexpr double kScalingBusyFactor = 3;
 constexpr double kMinScalingShare = 0.5;
+/// In a cluster of more than this many nodes, moved tiles bring new halo peers and loans to the nodes that take them.
+/// That multiplies the cost of the lost capacity, by up to kMaxCapacityCostFactor.
+constexpr double kFullyConnectedNodeCount = 32;
+constexpr double kMaxCapacityCostFactor = 3;
 constexpr int kPhaseBisectionCount = 5;
 constexpr double kMinBusyFraction = 0.02;
 
@@ -173,11 +177,13 @@ PhasePrediction minimize_phase_time(const PhaseModelInput& input) {
   const double unstalled_seconds = input.phase_seconds - stall_seconds;
   const double scaling_seconds = std::clamp(kScalingBusyFactor * (1 - input.idle_fraction) * input.phase_seconds,
                                             kMinScalingShare * unstalled_seconds, unstalled_seconds);
+  const double node_count = input.ordinary_node_count + static_cast<double>(input.candidates.size());
+  const double cost_factor = std::clamp(node_count / kFullyConnectedNodeCount, 1.0, kMaxCapacityCostFactor);
   PhasePrediction best{.phase_seconds = std::numeric_limits<double>::infinity(), .stall_seconds = stall_seconds};
   std::size_t best_working_count = ranking.size();
   DelayDistribution delays = model.get_ordinary_delays();
   for (std::size_t working_count = 0;; ++working_count) {
-    const double seconds = unstalled_seconds + scaling_seconds * (current_capacity / capacity - 1) +
+    const double seconds = unstalled_seconds + cost_factor * scaling_seconds * (current_capacity / capacity - 1) +
                            delay_weight * model.compute_mean_seconds(delays);
     if (ranking.size() - working_count <= input.max_late_count && seconds <= best.phase_seconds) {
       best.phase_seconds = seconds;
