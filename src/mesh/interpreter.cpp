@@ -61,6 +61,7 @@ void SimulationBase::build_stage(const StageInfo& info, StageBuilder& builder) c
   // Only the first operation of a step can have a stage without having tasks.
   if (!operation.has_tasks(stage)) return operation.Operation::declare_tasks(stage, builder);
   if (const Operation* agreement = find_overlapped_agreement(stage)) agreement->declare_tasks(stage, builder);
+  if (operation.early_sender != nullptr) operation.early_sender->declare_early_tasks(stage, builder);
   operation.declare_tasks(stage, builder);
 }
 

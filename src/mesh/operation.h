@@ -55,6 +55,10 @@ class Operation {
   }
   /// By default, prefetches halos and waits for the awaited reductions.
   virtual void declare_tasks(const PatchStage& stage, StageBuilder& builder) const;
+  /// For the stage of the kernel whose early_sender this operation is.
+  virtual void declare_early_tasks(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
+  /// True if the stage waits only for a reduction, and all patches run a further stage of this operation.
+  [[nodiscard]] virtual bool is_preparing(const PatchStage& /*stage*/) const { return false; }
   /// Called after the tasks, or at once if there are none. Returns the next operation, or kNoOperation if it has ended
   /// the step.
   virtual int finish_stage(PatchStage& /*stage*/, StageOutcome& /*outcome*/) const { return index + 1; }
@@ -80,6 +84,8 @@ class Operation {
   /// The next kernel that exchanges halos if the likely branches are taken, provided that its halos are final after
   /// this operation. They are then sent from this operation's stage.
   int prefetch_target = kNoOperation;
+  /// The next operation that has messages, if its first ones do not depend on this kernel, whose stage then sends them.
+  const Operation* early_sender = nullptr;
   std::size_t reused_halo_count = 0;  ///< Of the last halo_fields. See halo_reuse.h.
   std::vector<Field> saved_halo_fields;
   std::vector<FieldSpec> field_specs;     ///< Replaces the program's in its halo exchange, unless it is empty.

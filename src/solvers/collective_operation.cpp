@@ -141,7 +141,9 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
     state = discovery_->get_neighbors(stage, patch, merges_records());
     const ComponentRelation relation = survey_ ? survey_->get_relation(patch) : ComponentRelation::kGeneral;
     const bool is_unrelated = relation <= (is_limiter_affine() ? ComponentRelation::kOffset : ComponentRelation::kNone);
-    state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{.is_unrelated = is_unrelated}));
+    state.insert(state.begin(), 0);
+    const Progress progress{.is_unrelated = is_unrelated, .parameter = plan_first_stage(stage, patch)};
+    state.front() = std::bit_cast<std::uint64_t>(progress);
     return index;
   }
   if (const std::optional<std::uint64_t> parameter = plan_next_stage(stage, patch)) {

@@ -64,6 +64,8 @@ class CollectiveOperation : public Operation {
   /// stores its inputs in a work block, and the last makes one round trip for all.
   using Batch = std::vector<const CollectiveOperation*>;
 
+  /// Returns the parameter of the first stage.
+  virtual std::uint64_t plan_first_stage(PatchStage& /*stage*/, const PatchEditor& /*patch*/) const { return 0; }
   /// Returns the parameter of a further stage, or nothing to end the operation.
   virtual std::optional<std::uint64_t> plan_next_stage(PatchStage& /*stage*/, PatchEditor& /*patch*/) const {
     return std::nullopt;
@@ -86,6 +88,8 @@ class CollectiveOperation : public Operation {
                                                                 LevelInterpolation interpolation) {
     return get_progress(stage).is_unrelated ? LevelInterpolation::kLimited : interpolation;
   }
+  /// True if the result of resolve_interpolation can differ between executions.
+  [[nodiscard]] bool has_component_survey() const { return survey_ != nullptr; }
   /// True if its limiter keeps a relation such as u + v = 1.
   [[nodiscard]] virtual bool is_limiter_affine() const { return false; }
   /// Returns a block that is empty when the operation starts.
@@ -109,6 +113,7 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] static Progress get_progress(const PatchStage& stage);
   /// `exchange_index` is below 256. `stage_offset` is 1 for messages that the next stage receives.
   [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int exchange_index, int stage_offset = 0) const;
+  [[nodiscard]] const TreeDiscovery& get_discovery() const { return *discovery_; }
   /// Above 1 only if there is a find_slice_axis.
   [[nodiscard]] static int count_trees(const PatchStage& stage) {
     return static_cast<int>(stage.descriptor.operation_state[1]);

@@ -21,7 +21,8 @@ void MultigridSolve::compile(Program& program) {
     *block = reserve_work_block(program);
   }
   // Another number of blocks would change the ids of the stored gather trees of later solves.
-  for (int unused = 0; unused < 2; ++unused) reserve_work_block(program);
+  const BlockId flat_tree_block = program.reserve_block("flat gather tree");
+  reserve_work_block(program);
   interpolation_ = select_interpolation(program, false);
   compile_operand_check(program);
   compile_modes(program, interpolation_, blocks_.residual, status_block_);
@@ -48,9 +49,38 @@ void MultigridSolve::compile(Program& program) {
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
   apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
   end_test_task_ = add_task_type(".end_test", &MultigridSolve::end_test);
+  if (has_modes()) return;
+  compile_early_guess(program);
+  flat_tree_ = FlatTree::compile_tree(program, get_discovery(), flat_tree_block);
+  flatten_task_ = program.add_task_type("flatten_gather_tree", [this](const PatchStage& stage, TaskContext& task) {
+    flat_tree_->run_task(stage, task, get_tree(stage, kFlatteningRoundTrip));
+  });
+}
+
+bool MultigridSolve::select_flat_tree(PatchStage& stage, const PatchEditor& patch) const {
+  std::vector<std::uint64_t>& state = stage.descriptor.operation_state;
+  const std::optional<TreeNeighbors> neighbors = flat_tree_->find_neighbors(patch, std::span(state).subspan(1));
+  if (!neighbors) return false;
+  state.resize(1);
+  state.insert(state.end(), neighbors->begin(), neighbors->end());
+  return true;
+}
+
+void MultigridSolve::declare_answer(const GatherTree& tree, StageBuilder& builder) const {
+  tree.declare_answer(builder.writes(control_block_));
+  if (flat_tree_) builder.reads(flat_tree_->get_block());
+}
+
+std::uint64_t MultigridSolve::plan_first_stage(PatchStage& stage, const PatchEditor& patch) const {
+  return std::bit_cast<std::uint64_t>(
+      CycleStatus{.is_flattening = flat_tree_ && !select_flat_tree(stage, patch), .has_sent_guess = has_early_guess_});
 }
 
 std::optional<std::uint64_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
+  if (get_status(stage).is_flattening) {
+    select_flat_tree(stage, patch);
+    return std::bit_cast<std::uint64_t>(CycleStatus{.has_sent_guess = 1});
+  }
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     record_contributions(stage);
     return std::nullopt;
@@ -82,6 +112,10 @@ MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) 
 
 void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   declare_operand_check(stage, builder);
+  if (get_status(stage).is_flattening) {
+    if (!has_early_guess_) declare_guess_traces(stage, builder, send_guess_task_);
+    return flat_tree_->declare_tasks(stage, builder, get_tree(stage, kFlatteningRoundTrip), flatten_task_);
+  }
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block());
     if (const std::optional<Field> field = find_replaced_correction(stage)) builder.writes(get_current_block(*field));
@@ -106,7 +140,7 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (reads_properties) builder.reads(properties_block_);
   tree.declare_record(builder);
   if (tree.is_root()) {
-    tree.declare_answer(builder.add_task(answer_task_).reads(properties_block_).writes(control_block_));
+    declare_answer(tree, builder.add_task(answer_task_).reads(properties_block_));
     get_status(stage).has_action(KrylovAction::kTestGuess) ? builder.writes(system_block_)
                                                            : builder.reads(system_block_);
   }

@@ -1,27 +1,69 @@
 // The tasks of MultigridSolve that survey the problem and predict the guess.
+#include "mesh/kernel_operation.h"
 #include "solvers/guess_prediction.h"
 #include "solvers/multigrid_solve.h"
 #include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 
+void MultigridSolve::compile_early_guess(Program& program) {
+  const int previous_index = get_discovery().index - 1;
+  const EllipticProblem& problem = get_problem();
+  if (corrections_.empty() || previous_index < 0 || !accesses.awaited_reductions.empty() || has_component_survey() ||
+      program.fields[problem.solution.field.index].lifetime != Lifetime::kPersistent) {
+    return;
+  }
+  // No jump leads to the operation after a kernel, and a kernel changes no scalar.
+  auto* kernel = dynamic_cast<KernelOperation*>(program.operations[previous_index].get());
+  if (kernel == nullptr || kernel->scope.is_in_subcycle || scope.trial_depth > 0) return;
+  std::vector<Operand> inputs = problem.b;
+  inputs.insert(inputs.end(), {problem.solution.field, problem.a, problem.wall_offset.value_or(0.0)});
+  for (const Operand& input : inputs) {
+    if (input.values && contains_handle(kernel->accesses.written_fields, input.values->field)) return;
+  }
+  has_early_guess_ = true;
+  kernel->early_sender = this;
+  early_guess_task_ = program.add_task_type(name + ".send_guess", [this](const PatchStage& stage, TaskContext& task) {
+    send_guess_traces(create_first_stage(stage), task);
+  });
+}
+
+PatchStage MultigridSolve::create_first_stage(const PatchStage& stage) const {
+  PatchStage first_stage = stage;
+  first_stage.get_cursor().operation = static_cast<std::uint16_t>(index);
+  first_stage.descriptor.operation_state = {0};
+  return first_stage;
+}
+
+void MultigridSolve::declare_early_tasks(const PatchStage& stage, StageBuilder& builder) const {
+  declare_guess_traces(create_first_stage(stage), builder, early_guess_task_);
+}
+
+MessageChannel MultigridSolve::get_guess_channel(const PatchStage& stage) const {
+  const auto stage_index = static_cast<int>(get_progress(stage).stage_index);
+  return get_channel(stage, kGuessExchange, get_status(stage).has_sent_guess ? -stage_index : 0);
+}
+
+void MultigridSolve::declare_guess_traces(const PatchStage& stage, StageBuilder& builder, TaskType task_type) const {
+  if (corrections_.empty()) return;
+  declare_operands(stage, builder.add_task(task_type).reads(get_result_block()));
+  for (const Field field : corrections_) builder.reads(get_current_block(field));
+  declare_sends(stage, builder, get_guess_channel(stage));
+}
+
 void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
   const auto declare_guess_vectors = [&] {
     for (const Field field : corrections_) builder.reads(get_current_block(field));
   };
-  if (!corrections_.empty()) {
-    declare_operands(stage, builder.add_task(send_guess_task_).reads(get_result_block()));
-    declare_guess_vectors();
-    declare_sends(stage, builder, get_channel(stage, kGuessExchange));
-  }
+  if (!get_status(stage).has_sent_guess) declare_guess_traces(stage, builder, send_guess_task_);
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   declare_operands(stage, builder.add_task(survey_task_));
   tree.declare_record(builder);
   if (!corrections_.empty()) {
-    declare_receives(stage, builder.reads(get_result_block()), get_channel(stage, kGuessExchange));
+    declare_receives(stage, builder.reads(get_result_block()), get_guess_channel(stage));
     declare_guess_vectors();
   }
-  if (tree.is_root()) tree.declare_answer(builder.add_task(answer_survey_task_).writes(control_block_));
+  if (tree.is_root()) declare_answer(tree, builder.add_task(answer_survey_task_));
 
   declare_operands(stage, builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_));
   tree.declare_reply(builder.writes(blocks_.direction).writes(get_result_block()));
@@ -50,7 +92,7 @@ void MultigridSolve::send_guess_traces(const PatchStage& stage, TaskContext& tas
     for (const std::span<const double> values : vectors) {
       interface.compute_trace(view_dense(values.data(), grid.extents), message.append_zeros(interface.count_faces()));
     }
-    send_bytes(task, link.id, get_channel(stage, kGuessExchange).get_send_tag(link), message.get_bytes());
+    send_bytes(task, link.id, get_guess_channel(stage).get_send_tag(link), message.get_bytes());
   });
 }
 
@@ -58,7 +100,7 @@ std::vector<double> MultigridSolve::compute_guess_products(const PatchStage& sta
                                                            const CachedSetup<OperatorSetup>& setup,
                                                            std::span<const double> sources) const {
   const PatchGrid grid = get_stage_grid(stage);
-  std::vector<ArrayUnpacker> messages = receive_messages(stage, task, get_channel(stage, kGuessExchange));
+  std::vector<ArrayUnpacker> messages = receive_messages(stage, task, get_guess_channel(stage));
   const CachedSetup<HierarchySetup> fine_level = get_hierarchy_setup(stage, setup, {&grid.extents, 1}, messages);
   const HierarchyLevel level = PatchHierarchy(grid, fine_level->hierarchy.get_bytes()).get_level(0);
   const std::vector<std::span<const double>> vectors = read_guess_vectors(stage, task);
@@ -96,7 +138,7 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
 /// source follow.
 void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  const auto survey = tree.receive_summary<Survey>(task);
+  const auto survey = receive_summary<Survey>(tree, task);
   const ProblemProperties properties(name, survey);
   const bool is_bounded = !properties.has_plane(PlaneKind::kSingular) &&
                           !(properties.has_level_faces && interpolation_ == LevelInterpolation::kLinear);
@@ -157,6 +199,7 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   const MutableArray result = open_result(stage, task);
   const std::span<double> result_values(result.origin, grid.count_cells());
   CycleStatus status = get_status(stage);
+  status.has_sent_guess = 0;
   if (extents.empty()) {
     {
       const ScopedTrapMask trap_mask;
