@@ -167,9 +167,10 @@ MessageChannel CollectiveOperation::get_channel(const PatchStage& stage, int exc
   return {index, stage.get_cursor().branch_count << 8U | count / kMaxStageCount, count % kMaxStageCount};
 }
 
-GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index, int tree_index) const {
+GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index, int tree_index,
+ int stage_offset) const {
   return {stage.id, std::span(stage.descriptor.operation_state).subspan(1), tree_index,
-          get_channel(stage, round_trip_index).get_tag()};
+          get_channel(stage, round_trip_index, stage_offset).get_tag()};
 }
 
 void CollectiveOperation::declare_operands(const PatchStage& stage, StageBuilder& builder) const {

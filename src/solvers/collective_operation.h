@@ -118,7 +118,8 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] static int count_trees(const PatchStage& stage) {
     return static_cast<int>(stage.descriptor.operation_state[1]);
   }
-  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0) const;
+  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0,
+ int stage_offset = 0) const;
 
   /// As load_operand, for the factor alone, which is not checked.
   [[nodiscard]] double evaluate_factor(const PatchStage& stage, const TaskContext& task, const Operand& operand) const;

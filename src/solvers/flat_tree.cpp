@@ -8,7 +8,7 @@ enum ComponentSum : std::uint8_t { kMemberCount, kRootOffset, kComponentSumCount
 
 }  // namespace
 
-std::optional<FlatTree> FlatTree::compile_tree(Program& program, const TreeDiscovery& discovery, BlockId block) {
+std::optional<FlatTree> FlatTree::compile_tree(const Program& program, const TreeDiscovery& discovery, BlockId block) {
   const RootPartition& partition = discovery.get_partition();
   for (std::size_t component = 0; can_have_levels(program) && component < partition.count_components(); ++component) {
     const std::vector<std::size_t>& clusters = partition.get_cluster_indices(component);
@@ -36,40 +36,42 @@ std::span<const std::uint64_t> FlatTree::read_child_counts(const TaskContext& ta
   return arrays.read_array<std::uint64_t>();
 }
 
-void FlatTree::declare_tasks(const PatchStage& stage, StageBuilder& builder, const GatherTree& stored_tree,
-                             TaskType task_type) const {
-  const ReductionKey key = get_private_reduction_key(stage);
-  // The sum must not wait for the ids of an inner patch's children.
-  if (stored_tree.is_inner()) builder.add_task(task_type, kCountMembers, TaskKind::kCommunication);
-  if (!stored_tree.is_inner()) builder.add_task(task_type, kSendMembers, TaskKind::kCommunication);
-  builder.contributes(key.round, ReductionOperator::kSum, Lifetime::kStep);
-  if (stored_tree.is_inner()) builder.add_task(task_type, kSendMembers, TaskKind::kCommunication);
-  stored_tree.declare_record(builder);
-  builder.add_task(task_type, kStoreTree, TaskKind::kCommunication).writes(block_).awaits(key);
+std::size_t FlatTree::find_component(PatchId patch) const {
+  const RootPartition& partition = discovery_->get_partition();
+  return partition.get_cluster(partition.find_cluster_index(patch)).component;
+}
+
+PatchId FlatTree::get_leading_root(std::size_t component) const {
+  const RootPartition& partition = discovery_->get_partition();
+  return partition.get_cluster(partition.get_cluster_indices(component).front()).leading_root;
+}
+
+void FlatTree::declare_count(const PatchStage& stage, StageBuilder& builder) {
+  builder.contributes(get_private_reduction_key(stage).round, ReductionOperator::kSum, Lifetime::kStep);
+}
+
+void FlatTree::count_member(const PatchStage& stage, TaskContext& task, const GatherTree& stored_tree) const {
+  const std::size_t component = find_component(stage.id);
+  std::vector<double> values(kComponentSumCount * (component + 1));
+  const std::span<double> sums = std::span(values).last(kComponentSumCount);
+  sums[kMemberCount] = 1;
+  if (stored_tree.is_root()) sums[kRootOffset] = static_cast<double>(stage.id.value - get_leading_root(component).value);
+  task.contribute(get_private_reduction_key(stage).round, values);
+}
+
+void FlatTree::declare_store(const PatchStage& stage, StageBuilder& builder, const GatherTree& stored_tree) const {
+  builder.writes(block_).awaits(get_private_reduction_key(stage));
   if (stored_tree.is_root()) stored_tree.declare_received_records(builder);
 }
 
-void FlatTree::run_task(const PatchStage& stage, TaskContext& task, const GatherTree& stored_tree) const {
-  const RootPartition& partition = discovery_->get_partition();
-  const std::size_t component = partition.get_cluster(partition.find_cluster_index(stage.id)).component;
-  const PatchId first_id = partition.get_cluster(partition.get_cluster_indices(component).front()).leading_root;
-  const ReductionKey key = get_private_reduction_key(stage);
-  const auto phase = static_cast<Phase>(task.get_argument());
-  if (phase == kSendMembers) stored_tree.send_record(task, {});
-  if (phase == (stored_tree.is_inner() ? kCountMembers : kSendMembers)) {
-    std::vector<double> values(kComponentSumCount * (component + 1));
-    const std::span<double> sums = std::span(values).last(kComponentSumCount);
-    sums[kMemberCount] = 1;
-    if (stored_tree.is_root()) sums[kRootOffset] = static_cast<double>(stage.id.value - first_id.value);
-    task.contribute(key.round, values);
-  }
-  if (phase != kStoreTree) return;
-
-  const std::span<const double> sums = task.get_reduction(key).subspan(kComponentSumCount * component);
+void FlatTree::store_tree(const PatchStage& stage, TaskContext& task, const GatherTree& stored_tree) const {
+  const std::size_t component = find_component(stage.id);
+  const std::span<const double> sums =
+      task.get_reduction(get_private_reduction_key(stage)).subspan(kComponentSumCount * component);
   TreeNeighbors neighbors;
   std::vector<std::uint64_t> child_counts;
   if (sums[kMemberCount] <= kMaxFlatMemberCount) {
-    neighbors = {1, first_id.value + static_cast<std::uint64_t>(sums[kRootOffset])};
+    neighbors = {1, get_leading_root(component).value + static_cast<std::uint64_t>(sums[kRootOffset])};
     for (const GatheredRecord& member :
          stored_tree.is_root() ? stored_tree.receive_records(task) : std::vector<GatheredRecord>()) {
       if (member.patch != stage.id) neighbors.push_back(member.patch.value);

@@ -81,6 +81,8 @@ class GatherTree {
 
   /// For the root's task that calls receive_records and send_replies.
   void declare_answer(StageBuilder& builder) const;
+  /// For one that calls only send_replies.
+  void declare_sent_replies(StageBuilder& builder) const;
   /// For one that calls only receive_records.
   void declare_received_records(StageBuilder& builder) const;
   /// Returns the records of all patches, in an order that depends only on the mesh.

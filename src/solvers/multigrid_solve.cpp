@@ -52,9 +52,8 @@ void MultigridSolve::compile(Program& program) {
   if (has_modes()) return;
   compile_early_guess(program);
   flat_tree_ = FlatTree::compile_tree(program, get_discovery(), flat_tree_block);
-  flatten_task_ = program.add_task_type("flatten_gather_tree", [this](const PatchStage& stage, TaskContext& task) {
-    flat_tree_->run_task(stage, task, get_tree(stage, kFlatteningRoundTrip));
-  });
+  count_task_ = add_task_type(".count_member", &MultigridSolve::count_member);
+  flatten_task_ = add_task_type(".flatten_tree", &MultigridSolve::store_flat_tree);
 }
 
 bool MultigridSolve::select_flat_tree(PatchStage& stage, const PatchEditor& patch) const {
@@ -71,15 +70,19 @@ void MultigridSolve::declare_answer(const GatherTree& tree, StageBuilder& builde
   if (flat_tree_) builder.reads(flat_tree_->get_block());
 }
 
+std::uint64_t MultigridSolve::encode_survey_part(SurveyPart part) {
+  return std::bit_cast<std::uint64_t>(CycleStatus{.survey_part = static_cast<std::uint64_t>(part)});
+}
+
 std::uint64_t MultigridSolve::plan_first_stage(PatchStage& stage, const PatchEditor& patch) const {
-  return std::bit_cast<std::uint64_t>(
-      CycleStatus{.is_flattening = flat_tree_ && !select_flat_tree(stage, patch), .has_sent_guess = has_early_guess_});
+  return encode_survey_part(flat_tree_ && !select_flat_tree(stage, patch) ? SurveyPart::kGather : SurveyPart::kWhole);
 }
 
 std::optional<std::uint64_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
-  if (get_status(stage).is_flattening) {
+  if (get_status(stage).get_survey_part() == SurveyPart::kGather) return encode_survey_part(SurveyPart::kStoreTree);
+  if (get_status(stage).get_survey_part() == SurveyPart::kStoreTree) {
     select_flat_tree(stage, patch);
-    return std::bit_cast<std::uint64_t>(CycleStatus{.has_sent_guess = 1});
+    return encode_survey_part(SurveyPart::kReply);
   }
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     record_contributions(stage);
@@ -112,10 +115,6 @@ MultigridSolve::CycleStatus MultigridSolve::get_status(const PatchStage& stage) 
 
 void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builder) const {
   declare_operand_check(stage, builder);
-  if (get_status(stage).is_flattening) {
-    if (!has_early_guess_) declare_guess_traces(stage, builder, send_guess_task_);
-    return flat_tree_->declare_tasks(stage, builder, get_tree(stage, kFlatteningRoundTrip), flatten_task_);
-  }
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     builder.add_task(store_task_).reads(solution_block_).reads(properties_block_).writes(get_result_block());
     if (const std::optional<Field> field = find_replaced_correction(stage)) builder.writes(get_current_block(*field));

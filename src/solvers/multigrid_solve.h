@@ -1,7 +1,7 @@
 // The stages and tasks of an elliptic solve along two or three axes. See docs/internals/solver-methods.md.
 //
-// A plane with FourierModes starts with the stage of FourierSolve, and another solve with that of its FlatTree if the
-// step has none yet. The next stage surveys the problem and predicts the guess, which may already be the solution. The
+// A plane with FourierModes starts with the stage of FourierSolve. The next stage surveys the problem and predicts the
+// guess, which may already be the solution. It is split into the SurveyParts if it also finds the step's FlatTree. The
 // next builds the hierarchy and tests the guess. Each later stage but the last is one cycle, or a test of the true
 // residual. A cycle's last task applies the root's reply and sends the next stage's first messages, so that they need
 // not wait for the stage change.
@@ -24,15 +24,20 @@ class MultigridSolve final : public FourierSolve {
   void compile(Program& program) override;
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
   void declare_early_tasks(const PatchStage& stage, StageBuilder& builder) const override;
-  [[nodiscard]] bool is_preparing(const PatchStage& stage) const override { return get_status(stage).is_flattening; }
+  [[nodiscard]] bool is_preparing(const PatchStage& stage) const override {
+    const SurveyPart part = get_status(stage).get_survey_part();
+ return part == SurveyPart::kGather || part == SurveyPart::kStoreTree; }
 
  private:
+  enum class SurveyPart : std::uint8_t { kWhole, kGather, kStoreTree, kReply };
+
   /// The parameter of each stage.
   struct CycleStatus {
     [[nodiscard]] bool has_action(KrylovAction expected) const { return static_cast<KrylovAction>(action) == expected; }
     [[nodiscard]] BlockId get_source_block(const CycleBlocks& blocks) const {
       return has_action(KrylovAction::kCycleOnImage) ? blocks.image : blocks.residual;
     }
+    [[nodiscard]] SurveyPart get_survey_part() const { return static_cast<SurveyPart>(survey_part); }
     [[nodiscard]] bool is_test() const {
       return has_action(KrylovAction::kTestGuess) || has_action(KrylovAction::kTestSolution);
     }
@@ -52,8 +57,7 @@ class MultigridSolve final : public FourierSolve {
     std::uint64_t has_result : 1 = 0;  ///< Set if the solve has needed no hierarchy.
     std::uint64_t spare_correction_index : 4 = 0;
     std::int64_t scale_index : 5 = 0;  ///< Of the right-hand side.
-    std::uint64_t is_flattening : 1 = 0;   ///< Set in the stage of the FlatTree.
-    std::uint64_t has_sent_guess : 1 = 0;  ///< Set if a stage before the survey has sent the guess's traces.
+    std::uint64_t survey_part : 2 = 0;
     std::uint64_t unused_bits : 25 = 0;
   };
 
@@ -78,7 +82,6 @@ class MultigridSolve final : public FourierSolve {
   struct TestedSolution;
 
   static constexpr int kSurveyRoundTrip = 0;
-  static constexpr int kFlatteningRoundTrip = 0;
   static constexpr int kCycleRoundTrip = 255;
   static constexpr int kGuessExchange = 1;
   static constexpr int kTestExchange = 1;
@@ -92,6 +95,7 @@ class MultigridSolve final : public FourierSolve {
             resolve_interpolation(stage, interpolation_) != LevelInterpolation::kConstant &&
                 !get_status(stage).omits_interpolation};
   }
+  [[nodiscard]] static std::uint64_t encode_survey_part(SurveyPart part);
   std::uint64_t plan_first_stage(PatchStage& stage, const PatchEditor& patch) const override;
   std::optional<std::uint64_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const override;
   /// Makes the operation use the flat_tree_. Returns false if that is not known yet.
@@ -108,10 +112,12 @@ class MultigridSolve final : public FourierSolve {
   void compile_early_guess(Program& program);
   /// The first stage of this operation, as far as the guess's traces depend on it, for that kernel's `stage`.
   [[nodiscard]] PatchStage create_first_stage(const PatchStage& stage) const;
-  [[nodiscard]] MessageChannel get_guess_channel(const PatchStage& stage) const;
   void declare_guess_traces(const PatchStage& stage, StageBuilder& builder, TaskType task_type) const;
 
   void declare_survey(const PatchStage& stage, StageBuilder& builder) const;
+  void declare_survey_gather(const PatchStage& stage, StageBuilder& builder) const;
+  void declare_survey_reply(const PatchStage& stage, StageBuilder& builder) const;
+  void declare_corrections(StageBuilder& builder) const;
   void declare_setup(const PatchStage& stage, StageBuilder& builder) const;
   void declare_cycle(const PatchStage& stage, StageBuilder& builder) const;
   void declare_test(const PatchStage& stage, StageBuilder& builder) const;
@@ -123,6 +129,8 @@ class MultigridSolve final : public FourierSolve {
   // The tasks of multigrid_survey.cpp, multigrid_setup.cpp and multigrid_iteration.cpp, in order.
   void send_guess_traces(const PatchStage& stage, TaskContext& task) const;
   void survey_problem(const PatchStage& stage, TaskContext& task) const;
+  void count_member(const PatchStage& stage, TaskContext& task) const;
+  void store_flat_tree(const PatchStage& stage, TaskContext& task) const;
   void answer_survey(const PatchStage& stage, TaskContext& task) const;
   void apply_survey(const PatchStage& stage, TaskContext& task) const;
   void coarsen_problem(const PatchStage& stage, TaskContext& task) const;
@@ -188,6 +196,7 @@ class MultigridSolve final : public FourierSolve {
   BlockId status_block_ = 0;      ///< The next stage's parameter.
   BlockId control_block_ = 0;     ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
   BlockId system_block_ = 0;      ///< On the root: the GatheredLevel, and the gathered weights of the ConstantModes.
+  TaskType count_task_ = 0;
   TaskType flatten_task_ = 0;
   TaskType early_guess_task_ = 0;
   TaskType send_guess_task_ = 0;

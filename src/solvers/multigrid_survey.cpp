@@ -39,35 +39,49 @@ void MultigridSolve::declare_early_tasks(const PatchStage& stage, StageBuilder& 
   declare_guess_traces(create_first_stage(stage), builder, early_guess_task_);
 }
 
-MessageChannel MultigridSolve::get_guess_channel(const PatchStage& stage) const {
-  const auto stage_index = static_cast<int>(get_progress(stage).stage_index);
-  return get_channel(stage, kGuessExchange, get_status(stage).has_sent_guess ? -stage_index : 0);
-}
-
 void MultigridSolve::declare_guess_traces(const PatchStage& stage, StageBuilder& builder, TaskType task_type) const {
   if (corrections_.empty()) return;
   declare_operands(stage, builder.add_task(task_type).reads(get_result_block()));
-  for (const Field field : corrections_) builder.reads(get_current_block(field));
-  declare_sends(stage, builder, get_guess_channel(stage));
+  declare_corrections(builder);
+  declare_sends(stage, builder, get_channel(stage, kGuessExchange));
 }
 
 void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
-  const auto declare_guess_vectors = [&] {
-    for (const Field field : corrections_) builder.reads(get_current_block(field));
-  };
-  if (!get_status(stage).has_sent_guess) declare_guess_traces(stage, builder, send_guess_task_);
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  declare_operands(stage, builder.add_task(survey_task_));
-  tree.declare_record(builder);
-  if (!corrections_.empty()) {
-    declare_receives(stage, builder.reads(get_result_block()), get_guess_channel(stage));
-    declare_guess_vectors();
+  switch (get_status(stage).get_survey_part()) {
+    case SurveyPart::kWhole:
+      declare_survey_gather(stage, builder);
+      if (tree.is_root()) declare_answer(tree, builder.add_task(answer_survey_task_));
+      return declare_survey_reply(stage, builder);
+    case SurveyPart::kGather:
+      FlatTree::declare_count(stage, builder.add_task(count_task_, 0, TaskKind::kCommunication));
+      return declare_survey_gather(stage, builder);
+    case SurveyPart::kStoreTree:
+      builder.add_task(flatten_task_, 0, TaskKind::kCommunication).writes(control_block_);
+      return flat_tree_->declare_store(stage, builder, get_tree(stage, kSurveyRoundTrip, 0, -1));
+    case SurveyPart::kReply:
+      if (tree.is_root()) tree.declare_sent_replies(builder.add_task(answer_survey_task_).writes(control_block_));
+      return declare_survey_reply(stage, builder);
   }
-  if (tree.is_root()) declare_answer(tree, builder.add_task(answer_survey_task_));
+}
 
+void MultigridSolve::declare_survey_gather(const PatchStage& stage, StageBuilder& builder) const {
+  if (!has_early_guess_ || get_progress(stage).stage_index > 0) declare_guess_traces(stage, builder, send_guess_task_);
+  declare_operands(stage, builder.add_task(survey_task_));
+  get_tree(stage, kSurveyRoundTrip).declare_record(builder);
+  if (corrections_.empty()) return;
+  declare_receives(stage, builder.reads(get_result_block()), get_channel(stage, kGuessExchange));
+  declare_corrections(builder);
+}
+
+void MultigridSolve::declare_survey_reply(const PatchStage& stage, StageBuilder& builder) const {
   declare_operands(stage, builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_));
-  tree.declare_reply(builder.writes(blocks_.direction).writes(get_result_block()));
-  declare_guess_vectors();
+  get_tree(stage, kSurveyRoundTrip).declare_reply(builder.writes(blocks_.direction).writes(get_result_block()));
+  declare_corrections(builder);
+}
+
+void MultigridSolve::declare_corrections(StageBuilder& builder) const {
+  for (const Field field : corrections_) builder.reads(get_current_block(field));
 }
 
 std::vector<std::span<const double>> MultigridSolve::read_guess_vectors(const PatchStage& stage,
@@ -92,7 +106,7 @@ void MultigridSolve::send_guess_traces(const PatchStage& stage, TaskContext& tas
     for (const std::span<const double> values : vectors) {
       interface.compute_trace(view_dense(values.data(), grid.extents), message.append_zeros(interface.count_faces()));
     }
-    send_bytes(task, link.id, get_guess_channel(stage).get_send_tag(link), message.get_bytes());
+    send_bytes(task, link.id, get_channel(stage, kGuessExchange).get_send_tag(link), message.get_bytes());
   });
 }
 
@@ -100,7 +114,7 @@ std::vector<double> MultigridSolve::compute_guess_products(const PatchStage& sta
                                                            const CachedSetup<OperatorSetup>& setup,
                                                            std::span<const double> sources) const {
   const PatchGrid grid = get_stage_grid(stage);
-  std::vector<ArrayUnpacker> messages = receive_messages(stage, task, get_guess_channel(stage));
+  std::vector<ArrayUnpacker> messages = receive_messages(stage, task, get_channel(stage, kGuessExchange));
   const CachedSetup<HierarchySetup> fine_level = get_hierarchy_setup(stage, setup, {&grid.extents, 1}, messages);
   const HierarchyLevel level = PatchHierarchy(grid, fine_level->hierarchy.get_bytes()).get_level(0);
   const std::vector<std::span<const double>> vectors = read_guess_vectors(stage, task);
@@ -130,7 +144,23 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   if (!walls.empty()) survey.source_square.add_square({0, find_scale_index(sources.get_values())});
   survey.add_sources(stage, get_grid(), setup->row_sums, sources.get_values());
   if (!corrections_.empty()) survey.guess_products = compute_guess_products(stage, task, setup, sources.get_values());
-  get_tree(stage, kSurveyRoundTrip).send_summary(task, survey);
+  const ArrayPacker empty_record;
+  const bool lists_members = get_status(stage).get_survey_part() == SurveyPart::kGather;
+  get_tree(stage, kSurveyRoundTrip).send_summary(task, std::move(survey), lists_members ? &empty_record : nullptr);
+}
+
+void MultigridSolve::count_member(const PatchStage& stage, TaskContext& task) const {
+  flat_tree_->count_member(stage, task, get_tree(stage));
+}
+
+/// The root leaves the Survey in the control block, until the next stage can name the receivers of its answer.
+void MultigridSolve::store_flat_tree(const PatchStage& stage, TaskContext& task) const {
+  const GatherTree tree = get_tree(stage, kSurveyRoundTrip, 0, -1);
+  flat_tree_->store_tree(stage, task, tree);
+  if (!tree.is_root()) return;
+  ArrayPacker survey;
+  tree.receive_summary<Survey>(task).pack_summary(survey);
+  store_bytes(task, control_block_, survey.get_bytes());
 }
 
 /// The reply has the bounds, the factors of the guess's vectors and the extents of the levels, which are empty if the
@@ -138,7 +168,8 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
 /// source follow.
 void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  const auto survey = receive_summary<Survey>(tree, task);
+  const Survey survey = get_status(stage).get_survey_part() == SurveyPart::kReply
+ ? Survey(ArrayUnpacker(task.read_block(control_block_))) : receive_summary<Survey>(tree, task);
   const ProblemProperties properties(name, survey);
   const bool is_bounded = !properties.has_plane(PlaneKind::kSingular) &&
                           !(properties.has_level_faces && interpolation_ == LevelInterpolation::kLinear);
@@ -199,7 +230,7 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   const MutableArray result = open_result(stage, task);
   const std::span<double> result_values(result.origin, grid.count_cells());
   CycleStatus status = get_status(stage);
-  status.has_sent_guess = 0;
+  status.survey_part = static_cast<std::uint64_t>(SurveyPart::kWhole);
   if (extents.empty()) {
     {
       const ScopedTrapMask trap_mask;
