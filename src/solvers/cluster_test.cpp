@@ -106,24 +106,28 @@ TEST(Solvers, PredictedGuessesAndKeptSetupsMatchTheReferenceUnderFaults) {
 }
 
 TEST(Solvers, FlatTreesAndEarlyGuessesMatchTheReferenceUnderFaults) {
-  Simulation<2> simulation({.root_patches = {9, 8}, .patch_cells = 4, .max_level = 1});
+  Simulation<2> simulation({.root_patches = {11, 6}, .patch_cells = 4, .max_level = 1});
   const Field source = simulation.add_field("source");
   const Field potential = simulation.add_field("potential", {.halo_width = 1, .wall = reflect_odd});
   simulation.set_initializer([](Region&) {});
-  simulation.set_refinement_criterion(create_random_criterion(1), {potential});
+  simulation.set_refinement_criterion(
+      [criterion = create_random_criterion(1)](const Region& region) {
+        return region.get_geometry().lower[0] < 0.2 ? criterion(region) : Refinement::kKeep;
+      },
+      {potential});
   const auto update_source = [=](Region& region) {
     region.for_each_cell([&, phi = region.read(potential), values = region.write(source)](const Index& cell) {
       values(cell) = phi(shift_index(cell, 0, 1)) + get_noise(region.get_geometry().get_cell_center(cell));
     });
   };
-  const EllipticProblem problem{.solution = potential, .source = source, .tolerance = 0.1, .guess_history = 1};
+  const EllipticProblem problem{.solution = potential, .source = source, .a = 1e3, .tolerance = 0.1, .guess_history = 1};
   simulation.add_elliptic_solve("first", problem);
   const auto add_iteration = [&] {
     simulation.add_kernel("update_source", update_source).reads(potential).writes(source);
     simulation.add_elliptic_solve("repeated", problem);
   };
   simulation.add_do_while(add_iteration, [](Control& control) { return control.get_iteration() < 2; });
-  EXPECT_GT(run_simulation(simulation, 3, true).back().patches.size(), 72);
+  EXPECT_GT(run_simulation(simulation, 3, true).back().patches.size(), 66);
   expect_reference_under_faults(simulation);
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 using testing::SizeIs;
 
-/// Records the tasks that the patches declare in the first step after the setup steps.
+/// Records the tasks that the patches declare in one step.
 class TaskRecorder final : public SimulationBase {
  public:
   struct Task {
@@ -62,10 +62,12 @@ struct RepeatedSolve {
   RepeatedSolve(const MeshOptions& options, std::vector<int> axes) : mesh(options.root_patches[2] > 1 ? 3 : 2, options) {
     const Field source = mesh.add_field(get_noise), b = mesh.add_field([](const Point&) { return 1; });
     const Field unused = mesh.add_field(get_zero);
-    for (const char* name : {"first", "second"}) {
-      if (!solutions.empty()) mesh.simulation.add_kernel("clear", clear_field(unused)).writes(unused);
-      solutions.push_back(mesh.add_field(get_noise, {.prolongation = Prolongation::kQuadratic, .wall = reflect_odd}));
-      mesh.simulation.add_elliptic_solve(name, {.solution = solutions.back(),
+    for (Field& solution : solutions)
+      solution = mesh.add_field(get_noise, {.prolongation = Prolongation::kQuadratic, .wall = reflect_odd});
+    for (const Field solution : solutions) {
+      const bool is_first = solution == solutions.front();
+      if (!is_first) mesh.simulation.add_kernel("clear", clear_field(unused)).writes(unused);
+      mesh.simulation.add_elliptic_solve(is_first ? "first" : "second", {.solution = solution,
                                                 .source = source,
                                                 .a = 1.0,
                                                 .b = {b},
@@ -82,7 +84,7 @@ struct RepeatedSolve {
   }
 
   TestMesh mesh;
-  std::vector<Field> solutions;
+  std::array<Field, 2> solutions;
 };
 
 constexpr int kMaxLevel = 2;
@@ -122,11 +124,15 @@ TEST(FlatTree, SumsHaveTheRoundingOfTheStoredTree) {
 }
 
 TEST(FlatTree, TheAgreementOnARegridContinuesWhileTheReplyIsAwaited) {
-  const TaskRecorder recorder(RepeatedSolve(kPlaneOptions, {}).mesh.simulation, kMaxLevel + 1);
+  Simulation<2> simulation(kPlaneOptions);
+  simulation.set_initializer([](Region&) {});
+  simulation.set_refinement_criterion(create_random_criterion(1));
+  simulation.add_elliptic_solve("first", {.solution = simulation.add_field("solution"), .source = 1.0, .a = 1.0});
+  const TaskRecorder recorder(simulation, 2);
   auto expected_stages = recorder.list_stages("first.survey");
   expected_stages.merge(recorder.list_stages("first.apply_survey"));
   EXPECT_EQ(recorder.list_stages("agree_regrid"), expected_stages);
-  EXPECT_THAT(expected_stages, SizeIs(2 * recorder.list_stages("clear").size()));
+  EXPECT_THAT(expected_stages, SizeIs(2 * recorder.list_stages("first.survey").size()));
 }
 
 TEST(EarlyGuess, IsSentInTheStageOfTheKernelBeforeTheSolve) {

@@ -3,7 +3,7 @@
 // so that its own record is ready when the others arrive.
 //
 // A patch can also send a summary, which each inner patch combines with those of its subtree. It is of a type with a
-// constructor from an ArrayUnpacker, `void add_summary(const Summary&)` and `void pack_summary(ArrayPacker&) const`.
+// constructor from an ArrayUnpacker, `void add_summary(ArrayUnpacker)` and `void pack_summary(ArrayPacker&) const`.
 #pragma once
 
 #include <span>
@@ -110,15 +110,22 @@ class GatherTree {
   }
   template <typename Summary>
   void add_child_summaries(const TaskContext& task, Summary& summary) const {
-    for (const std::uint64_t child : children_) summary.add_summary(Summary(open_summary(task, {child})));
+    for (const std::uint64_t child : children_) summary.add_summary(open_summary(task, {child}));
   }
   /// Advances `rank`, the preorder index, beyond the subtree.
   template <typename Summary>
   [[nodiscard]] Summary receive_subtree(const TaskContext& task, std::span<const std::uint64_t> child_counts,
                                         std::size_t& rank) const {
     Summary summary(open_summary(task, rank == 0 ? patch_ : PatchId{children_[rank - 1]}));
-    for (std::uint64_t count = child_counts[rank++]; count > 0; --count)
-      summary.add_summary(receive_subtree<Summary>(task, child_counts, rank));
+    for (std::uint64_t count = child_counts[rank++]; count > 0; --count) {
+      if (child_counts[rank] == 0) {
+        summary.add_summary(open_summary(task, {children_[rank++ - 1]}));
+        continue;
+      }
+      ArrayPacker packed;
+      receive_subtree<Summary>(task, child_counts, rank).pack_summary(packed);
+      summary.add_summary(ArrayUnpacker(packed.get_bytes()));
+    }
     return summary;
   }
   void send_message(TaskContext& task, ConstBytes summary, const ArrayPacker* record) const;

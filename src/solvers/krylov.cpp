@@ -66,9 +66,9 @@ CycleSums::CycleSums(ArrayUnpacker packed) {
   append_values(direction_integrals, packed.read_array());
 }
 
-void CycleSums::add_summary(const CycleSums& other) {
-  add_multiple(1, other.products, products.data());
-  add_multiple(1, other.direction_integrals, direction_integrals.data());
+void CycleSums::add_summary(ArrayUnpacker packed) {
+  add_multiple(1, packed.read_array(), products.data());
+  add_multiple(1, packed.read_array(), direction_integrals.data());
 }
 
 void CycleSums::pack_summary(ArrayPacker& packer) const {

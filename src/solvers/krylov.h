@@ -78,7 +78,7 @@ void add_multiple(double factor, std::span<const double> values, double* target)
 struct CycleSums {
   CycleSums() = default;
   explicit CycleSums(ArrayUnpacker packed);
-  void add_summary(const CycleSums& other);
+  void add_summary(ArrayUnpacker packed);
   void pack_summary(ArrayPacker& packer) const;
 
   std::vector<double> products;

@@ -70,6 +70,12 @@ void MultigridSolve::declare_answer(const GatherTree& tree, StageBuilder& builde
   if (flat_tree_) builder.reads(flat_tree_->get_block());
 }
 
+void MultigridSolve::declare_reply(const GatherTree& tree, StageBuilder& builder) const {
+  tree.declare_reply(builder);
+  // Otherwise one message could make this task ready, so the runtime would visit the root for each record.
+  if (tree.is_root()) builder.reads(control_block_);
+}
+
 std::uint64_t MultigridSolve::encode_survey_part(SurveyPart part) {
   return std::bit_cast<std::uint64_t>(CycleStatus{.survey_part = static_cast<std::uint64_t>(part)});
 }
@@ -147,7 +153,7 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   builder.add_task(update_task_).reads(blocks_.hierarchy).writes(status_block_).writes(solution_block_);
   builder.writes(blocks_.residual).writes(blocks_.direction).writes(blocks_.image).writes(blocks_.coarse_vectors);
   if (reads_properties) builder.reads(properties_block_);
-  tree.declare_reply(builder.writes(history_block_));
+  declare_reply(tree, builder.writes(history_block_));
   declare_sends(stage, builder, get_channel(stage, 0, 1));
 }
 

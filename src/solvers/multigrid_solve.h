@@ -102,6 +102,7 @@ class MultigridSolve final : public FourierSolve {
   bool select_flat_tree(PatchStage& stage, const PatchEditor& patch) const;
   /// For the root's task that calls receive_summary.
   void declare_answer(const GatherTree& tree, StageBuilder& builder) const;
+  void declare_reply(const GatherTree& tree, StageBuilder& builder) const;
   template <typename Summary>
   [[nodiscard]] Summary receive_summary(const GatherTree& tree, const TaskContext& task) const {
     return tree.receive_summary<Summary>(

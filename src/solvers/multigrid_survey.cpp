@@ -76,7 +76,7 @@ void MultigridSolve::declare_survey_gather(const PatchStage& stage, StageBuilder
 
 void MultigridSolve::declare_survey_reply(const PatchStage& stage, StageBuilder& builder) const {
   declare_operands(stage, builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_));
-  get_tree(stage, kSurveyRoundTrip).declare_reply(builder.writes(blocks_.direction).writes(get_result_block()));
+  declare_reply(get_tree(stage, kSurveyRoundTrip), builder.writes(blocks_.direction).writes(get_result_block()));
   declare_corrections(builder);
 }
 

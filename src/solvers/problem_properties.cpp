@@ -193,12 +193,12 @@ Survey::Survey(ArrayUnpacker packed)
   strengths.assign(samples.begin(), samples.end());
 }
 
-void Survey::add_summary(const Survey& other) {
-  source_square.add_square(other.source_square);
-  bounds.add_bounds(other.bounds);
-  add_multiple(1, other.sums, sums.data());
-  add_multiple(1, other.guess_products, guess_products.data());
-  for (const StrengthSample& sample : other.strengths) add_sample(sample, strengths);
+void Survey::add_summary(ArrayUnpacker packed) {
+  source_square.add_square(packed.read_value<ScaledSquare>());
+  bounds.add_bounds(packed.read_value<SolutionBounds>());
+  add_multiple(1, packed.read_array(), sums.data());
+  add_multiple(1, packed.read_array(), guess_products.data());
+  for (const StrengthSample& sample : packed.read_array<StrengthSample>()) add_sample(sample, strengths);
 }
 
 void Survey::pack_summary(ArrayPacker& packer) const {

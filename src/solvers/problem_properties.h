@@ -51,7 +51,7 @@ struct Survey {
                    std::span<const double> sources);
 
   explicit Survey(ArrayUnpacker packed);
-  void add_summary(const Survey& other);
+  void add_summary(ArrayUnpacker packed);
   void pack_summary(ArrayPacker& packer) const;
 
   ScaledSquare source_square;
