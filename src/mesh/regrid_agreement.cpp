@@ -138,7 +138,8 @@ class AgreementOperation final : public Operation {
 
   int finish_stage(PatchStage& stage, StageOutcome& /*outcome*/) const override {
     if (has_tasks(stage))
-      stage.get_cursor().has_regrid_plan = stage.get_operation().is_preparing(stage) ? kRefinementDecided : kCompletePlan;
+      stage.get_cursor().has_regrid_plan =
+          stage.get_operation().is_preparing(stage) ? kRefinementDecided : kCompletePlan;
     return index + 1;
   }
 

@@ -120,7 +120,8 @@ TEST(Solvers, FlatTreesAndEarlyGuessesMatchTheReferenceUnderFaults) {
       values(cell) = phi(shift_index(cell, 0, 1)) + get_noise(region.get_geometry().get_cell_center(cell));
     });
   };
-  const EllipticProblem problem{.solution = potential, .source = source, .a = 1e3, .tolerance = 0.1, .guess_history = 1};
+  const EllipticProblem problem{
+      .solution = potential, .source = source, .a = 1e3, .tolerance = 0.1, .guess_history = 1};
   simulation.add_elliptic_solve("first", problem);
   const auto add_iteration = [&] {
     simulation.add_kernel("update_source", update_source).reads(potential).writes(source);

@@ -168,7 +168,7 @@ MessageChannel CollectiveOperation::get_channel(const PatchStage& stage, int exc
 }
 
 GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index, int tree_index,
- int stage_offset) const {
+                                         int stage_offset) const {
   return {stage.id, std::span(stage.descriptor.operation_state).subspan(1), tree_index,
           get_channel(stage, round_trip_index, stage_offset).get_tag()};
 }

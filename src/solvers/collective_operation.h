@@ -119,7 +119,7 @@ class CollectiveOperation : public Operation {
     return static_cast<int>(stage.descriptor.operation_state[1]);
   }
   [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0,
- int stage_offset = 0) const;
+                                    int stage_offset = 0) const;
 
   /// As load_operand, for the factor alone, which is not checked.
   [[nodiscard]] double evaluate_factor(const PatchStage& stage, const TaskContext& task, const Operand& operand) const;

@@ -55,7 +55,8 @@ void FlatTree::count_member(const PatchStage& stage, TaskContext& task, const Ga
   std::vector<double> values(kComponentSumCount * (component + 1));
   const std::span<double> sums = std::span(values).last(kComponentSumCount);
   sums[kMemberCount] = 1;
-  if (stored_tree.is_root()) sums[kRootOffset] = static_cast<double>(stage.id.value - get_leading_root(component).value);
+  if (stored_tree.is_root())
+    sums[kRootOffset] = static_cast<double>(stage.id.value - get_leading_root(component).value);
   task.contribute(get_private_reduction_key(stage).round, values);
 }
 

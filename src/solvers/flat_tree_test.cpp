@@ -59,7 +59,8 @@ class TaskRecorder final : public SimulationBase {
 
 /// Two solves of one problem, on a mesh whose stored tree has several clusters. A kernel precedes the second.
 struct RepeatedSolve {
-  RepeatedSolve(const MeshOptions& options, std::vector<int> axes) : mesh(options.root_patches[2] > 1 ? 3 : 2, options) {
+  RepeatedSolve(const MeshOptions& options, std::vector<int> axes)
+      : mesh(options.root_patches[2] > 1 ? 3 : 2, options) {
     const Field source = mesh.add_field(get_noise), b = mesh.add_field([](const Point&) { return 1; });
     const Field unused = mesh.add_field(get_zero);
     for (Field& solution : solutions)
@@ -68,12 +69,12 @@ struct RepeatedSolve {
       const bool is_first = solution == solutions.front();
       if (!is_first) mesh.simulation.add_kernel("clear", clear_field(unused)).writes(unused);
       mesh.simulation.add_elliptic_solve(is_first ? "first" : "second", {.solution = solution,
-                                                .source = source,
-                                                .a = 1.0,
-                                                .b = {b},
-                                                .axes = axes,
-                                                .tolerance = 1e-2,
-                                                .guess_history = 1});
+                                                                         .source = source,
+                                                                         .a = 1.0,
+                                                                         .b = {b},
+                                                                         .axes = axes,
+                                                                         .tolerance = 1e-2,
+                                                                         .guess_history = 1});
     }
   }
 
@@ -145,7 +146,8 @@ TEST(EarlyGuess, WaitsForAKernelThatWritesTheGuessOrACoefficient) {
     TestMesh mesh(2, {.root_patches = {2, 2}, .patch_cells = 4});
     std::array<Field, 4> fields;
     for (Field& field : fields) field = mesh.add_field(get_noise, {.wall = reflect_odd});
-    mesh.simulation.add_kernel("clear", RepeatedSolve::clear_field(fields[written_index])).writes(fields[written_index]);
+    mesh.simulation.add_kernel("clear", RepeatedSolve::clear_field(fields[written_index]))
+        .writes(fields[written_index]);
     mesh.simulation.add_elliptic_solve("solve", {.solution = fields[0],
                                                  .source = 1.0,
                                                  .a = fields[1],

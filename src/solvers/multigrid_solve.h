@@ -26,7 +26,8 @@ class MultigridSolve final : public FourierSolve {
   void declare_early_tasks(const PatchStage& stage, StageBuilder& builder) const override;
   [[nodiscard]] bool is_preparing(const PatchStage& stage) const override {
     const SurveyPart part = get_status(stage).get_survey_part();
- return part == SurveyPart::kGather || part == SurveyPart::kStoreTree; }
+    return part == SurveyPart::kGather || part == SurveyPart::kStoreTree;
+  }
 
  private:
   enum class SurveyPart : std::uint8_t { kWhole, kGather, kStoreTree, kReply };

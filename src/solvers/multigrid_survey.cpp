@@ -169,7 +169,8 @@ void MultigridSolve::store_flat_tree(const PatchStage& stage, TaskContext& task)
 void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
   const Survey survey = get_status(stage).get_survey_part() == SurveyPart::kReply
- ? Survey(ArrayUnpacker(task.read_block(control_block_))) : receive_summary<Survey>(tree, task);
+                            ? Survey(ArrayUnpacker(task.read_block(control_block_)))
+                            : receive_summary<Survey>(tree, task);
   const ProblemProperties properties(name, survey);
   const bool is_bounded = !properties.has_plane(PlaneKind::kSingular) &&
                           !(properties.has_level_faces && interpolation_ == LevelInterpolation::kLinear);
