@@ -59,7 +59,7 @@ class TaskRecorder final : public SimulationBase {
 
 /// Two solves of one problem, on a mesh whose stored tree has several clusters. A kernel precedes the second.
 struct RepeatedSolve {
-  RepeatedSolve(const MeshOptions& options, std::vector<int> axes)
+  RepeatedSolve(const MeshOptions& options, const std::vector<int>& axes)
       : mesh(options.root_patches[2] > 1 ? 3 : 2, options) {
     const Field source = mesh.add_field(get_noise), b = mesh.add_field([](const Point&) { return 1; });
     const Field unused = mesh.add_field(get_zero);
