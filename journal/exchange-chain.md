@@ -21,8 +21,9 @@ from 5 to 10 ms, in steps 17 to 32 on 12 nodes. It was 17.9, so all of them do.
 | halos of the potential and of the prediction | 1 | 1 |
 | **sum** | **18** | **11** |
 | of which global waits | 3 | 3 |
-| a step in which one solve needs a cycle | 38 | 22 |
-| the first step, with 9 cycles and the discovery of the tree | 134 | about 85 |
+| the simulated slope | 17.9 | 10.6 |
+| rounds of a step in which one solve needs a cycle, in patches of 16^2 | 36 | 22 |
+| of the first step there, with its cycles and the discovery of the tree | 108 | 66 |
 
 The agreement on a regrid takes 6 rounds, of which 4 cross the network. It overlaps the first solve. So the tree made two thirds of the
 chain, where I had expected the exchanges between levels. There are none: one message per link serves all levels.
