@@ -12,6 +12,16 @@ constexpr std::size_t kOwnersPerSpare = 25;
 /// Of a substitute's time for the tiles, over that of a healthy member with the workers of their owner.
 constexpr double kMaxSubstituteSlowdown = 1.25;
 
+/// Late members keep their tiles if all patches would take more than this share of the others' memory budgets.
+constexpr double kMaxMemoryShare = 0.85;
+
+bool has_memory_for_all_patches(const std::vector<Rank>& ranks, const std::vector<NodeLoad>& loads) {
+  double spare_bytes = 0;
+  for (const Rank rank : ranks) spare_bytes += kMaxMemoryShare * loads[rank].memory_budget_bytes;
+  for (const NodeLoad& load : loads) spare_bytes -= load.size_bytes;
+  return spare_bytes > 0;
+}
+
 /// The members of list_owners that are not late and have reported, or all of them if that leaves none.
 std::vector<Rank> list_candidates(const View& view, const std::set<NodeId>& late_nodes,
                                   const std::vector<NodeLoad>& loads) {
@@ -30,6 +40,8 @@ OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_node
                              bool may_create_spares) {
   const std::vector<Member>& members = view.get_members();
   OwnerSelection selection{list_candidates(view, late_nodes, loads)};
+  if (!late_nodes.empty() && !has_memory_for_all_patches(selection.owner_ranks, loads))
+    return select_owners(view, {}, loads, false);
   std::vector<Rank>& owners = selection.owner_ranks;
   std::vector<Rank> spares;
   std::ranges::copy_if(owners, std::back_inserter(spares), [&](Rank rank) { return loads[rank].seconds == 0; });
