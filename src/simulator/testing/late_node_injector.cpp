@@ -11,6 +11,14 @@ bool is_root(Machine& machine, const View& view) {
 
 }  // namespace
 
+FaultScenario generate_late_nodes_scenario(std::uint64_t seed) {
+  constexpr std::uint64_t kStepCountFactor = 4;
+  FaultScenario scenario = generate_fault_scenario(seed);
+  scenario.workload.steps.count *= kStepCountFactor;
+  scenario.simulation.cluster.node.control.settings.final_step.value *= kStepCountFactor;
+  return scenario;
+}
+
 void LateNodeInjector::on_view(Machine& machine, const ViewPointer& view) {
   if (!is_root(machine, *view)) return;
   view_ = view;

@@ -1,9 +1,12 @@
 // Changes the late nodes of a simulated cluster at random, far more often than the health monitor does.
 #pragma once
 
-#include "simulator/simulated_cluster.h"
+#include "simulator/testing/fault_scenario.h"
 
 namespace nudge {
+
+/// A scenario of generate_fault_scenario with more steps, since a change of the late nodes takes a few.
+[[nodiscard]] FaultScenario generate_late_nodes_scenario(std::uint64_t seed);
 
 /// Any subset of the members may be late, also all of them. Some changes also mark or readmit a degraded member.
 class LateNodeInjector final : public ClusterObserver {
