@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "cli/commands.h"
 #include "cli/trace_output.h"
 #include "invocation/output.h"
@@ -80,7 +79,6 @@ void SimulationOutputs::write_trace() {
     traces[*rank] = node.get_trace_recorder().take_trace();
     // Runtime jobs may take no virtual time, and Perfetto would nest those of one instant into a deep stack.
     std::erase_if(traces[*rank].jobs, [](const TracedJob& job) {
-      if (NUDGE_SWITCH("NOJOBS", 0) != 0) return true;
       return job.kind != JobKind::kComputeTask && job.end_time == job.start_time;
     });
     // Each machine's clock has its own origin.

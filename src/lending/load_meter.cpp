@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/experiment.h"
-
 namespace nudge {
 namespace {
 
@@ -32,7 +30,7 @@ void LoadMeter::add_tasks(Duration cpu_time, Duration elapsed_time) {
   elapsed_seconds_ += to_seconds(elapsed_time);
   cpu_seconds_ += to_seconds(cpu_time);
   unpredicted_seconds_ += to_seconds(cpu_time);
-  const double window_seconds = NUDGE_SWITCH("WINDOW", kSlowdownWindowSeconds) * static_cast<double>(worker_count_);
+  const double window_seconds = kSlowdownWindowSeconds * static_cast<double>(worker_count_);
   if (cpu_seconds_ > window_seconds) elapsed_seconds_ *= window_seconds / std::exchange(cpu_seconds_, window_seconds);
 }
 

@@ -18,11 +18,6 @@ class LoanCosts {
     reply_seconds_ = to_seconds(link.round_trip) + 4 * message_seconds_;
   }
 
-  void remove_link_costs() {
-    message_seconds_ = 30e-6;
-    byte_seconds_ = kCopySecondsPerByte;
-    reply_seconds_ = 1.5e-3;
-  }
   [[nodiscard]] double get_message_seconds() const { return message_seconds_; }
   /// The elapsed time from sending a message to having handled its reply.
   [[nodiscard]] double get_reply_seconds() const { return reply_seconds_; }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <queue>
 
-#include "base/experiment.h"
 #include "health/wait_meter.h"
 #include "lending/loan_costs.h"
 #include "nudge/core.h"
@@ -111,14 +110,10 @@ MemberPlans GroupPlanner::plan_loans(std::span<const PredictedLoad> loads) const
 GroupPlanner::LentSeconds GroupPlanner::compute_lent_seconds(std::span<const PredictedLoad> loads) const {
   std::vector<PlannedMember> members;
   members.reserve(loads.size());
-  std::vector<double> slowdowns;
-  for (const PredictedLoad& load : loads) slowdowns.push_back(load.slowdown.get_value());
-  const double median = std::max(1.0, compute_median(std::move(slowdowns)));
   for (const PredictedLoad& load : loads) {
-    const double slowdown = load.slowdown.get_value();
-    const double rate = std::max(slowdown + NUDGE_SWITCH("PESS", 0) * std::max(0.0, slowdown - 1.1 * median), 1.0) / std::max(roster_[members.size()].worker_count, 1U);
-    members.push_back({rate, rate * load.task_seconds.get_value(), load.lendable_seconds.get_value(),
-                       may_borrow_[members.size()] && slowdown <= NUDGE_SWITCH("THIEF", 100) * median});
+    const double rate = std::max(load.slowdown.get_value(), 1.0) / std::max(roster_[members.size()].worker_count, 1U);
+    members.push_back(
+        {rate, rate * load.task_seconds.get_value(), load.lendable_seconds.get_value(), may_borrow_[members.size()]});
   }
   const double target_seconds = compute_target_seconds(members, loads);
   std::priority_queue<std::pair<double, Rank>> overloaded;
@@ -146,7 +141,7 @@ GroupPlanner::LentSeconds GroupPlanner::compute_lent_seconds(std::span<const Pre
     const double transfer_share =
         std::min(loads[victim_rank].transfer_share.get_value(), 1 / LoanCosts::kMinGainFactor);
     const double min_seconds =
-        LoanCosts::kMinGainFactor * message_seconds + NUDGE_SWITCH("TOL", kPlanTolerance) * target_seconds / victim.seconds_per_task_second;
+        LoanCosts::kMinGainFactor * message_seconds + kPlanTolerance * target_seconds / victim.seconds_per_task_second;
     const double surplus_seconds = (finish_seconds - target_seconds) / victim.seconds_per_task_second;
     if (finish_seconds != victim.finish_seconds || surplus_seconds <= min_seconds) continue;
 

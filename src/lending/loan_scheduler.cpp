@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "base/hash.h"
 
 namespace nudge {
@@ -90,7 +89,6 @@ void LoanScheduler::update_costs() {
   // Whatever slows this node more than the others, its own loans included, slows its transfers too.
   costs_ = {context_.platform.network.get_link_estimate(), context_.platform.executor.get_worker_count(),
             std::min(meter_.get_slowdown(), median_slowdown_)};
-  if (NUDGE_SWITCH("FREE", 0) != 0) costs_.remove_link_costs();
   core_.set_loan_costs(costs_.get_threshold(), static_cast<float>(costs_.get_cheap_seconds_per_byte()));
 }
 
@@ -135,7 +133,7 @@ void LoanScheduler::offer_ready_tasks() {
   audits_.sample_task(core_.get_table());
   if (mode_ == LendingMode::kOff || partners_.empty()) return;
   if (mode_ == LendingMode::kAlways) return lend_random_tasks();
-  if (NUDGE_SWITCH("NOPLAN", 0) == 0) lend_planned_tasks();
+  lend_planned_tasks();
   serve_standing_requests(context_.platform.clock.get_time());
 }
 
@@ -187,7 +185,6 @@ std::optional<TaskPriority> LoanScheduler::find_own_priority() const {
 
 void LoanScheduler::apply_plan(const MemberPlan& plan) {
   if (plan.partners.size() != partners_.size()) return;
-  if (NUDGE_SWITCH("DBG", 0) != 0 && rank_ == 5) fprintf(stderr, "msg %f reply %f median %f own %f bytes %g\n", costs_.get_message_seconds(), costs_.get_reply_seconds(), median_slowdown_, meter_.get_slowdown(), costs_.estimate_transfer_seconds(1e6));
   median_slowdown_ = plan.median_slowdown.get_value();
   const double lendable_seconds = plan.lendable_seconds.get_value();
   const double stage_count =
@@ -215,7 +212,6 @@ void LoanScheduler::receive_request(NodeId thief, const StealRequest& request) {
   partner->received_request = busy_seconds == 0 ? request.end_stage : 0;
   partner->request_time = now;
   serve_request(*partner, request.end_stage, busy_seconds, now);
-  if (busy_seconds == 0) idle_stage_ = std::max(idle_stage_, request.end_stage);
 
   // A much busier thief becomes the victim.
   const double own_seconds = std::max(estimate_busy_seconds(now), 2 * requests_.get_resolution_seconds());
@@ -283,33 +279,23 @@ void LoanScheduler::serve_standing_requests(TimePoint now) {
       // The newest request is the least likely to have been served by another victim.
       if (thief == nullptr || partner.request_time > thief->request_time) thief = &partner;
     }
-    if (thief == nullptr && idle_stage_ > (*priority & kMaxStageKey) &&
-        estimate_busy_seconds(now) > NUDGE_SWITCH("PUSH", 1e9) * costs_.get_message_seconds()) {
-      for (std::size_t count = 0; count < partners_.size() && thief == nullptr; ++count) {
-        Partner& partner = partners_[pushed_index_++ % partners_.size()];
-        if (!loans_.has_loan(partner.id) && partner.slowdown < 1.3 * median_slowdown_) thief = &partner;
-      }
-      if (thief != nullptr && serve_request(*thief, idle_stage_, 0, now)) continue;
-      return;
-    }
     if (thief == nullptr || !serve_request(*thief, thief->received_request, 0, now)) return;
   }
 }
 
 bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thief_busy_seconds, TimePoint now) {
-  if (thief.slowdown > NUDGE_SWITCH("THIEF", 100) * median_slowdown_) return false;
   const double gap_seconds = estimate_busy_seconds(now) - std::max(thief_busy_seconds, 2 * costs_.get_reply_seconds());
   if (gap_seconds < std::max(kMinRelativeGap * thief_busy_seconds, requests_.get_resolution_seconds())) return false;
   const double thief_rate = thief.slowdown / thief.worker_count;
   const double equalizing_seconds = gap_seconds / (meter_.get_slowdown() / worker_count_ + thief_rate);
-  if (equalizing_seconds < NUDGE_SWITCH("MINLOAN", 1) * costs_.get_min_loan_seconds()) return false;
+  if (equalizing_seconds < costs_.get_min_loan_seconds()) return false;
   const double seconds =
-      std::clamp(std::max(thief_busy_seconds / thief_rate, NUDGE_SWITCH("EFF", kEfficientLoanInMessages) * costs_.get_message_seconds()),
+      std::clamp(std::max(thief_busy_seconds / thief_rate, kEfficientLoanInMessages * costs_.get_message_seconds()),
                  kMinServedShare * equalizing_seconds, equalizing_seconds);
   // A single longer task still shortens the longer of the two busy times.
   LoanLimits limits{seconds, gap_seconds / thief.slowdown, loans_.count_free_bytes(thief.id), end_stage};
   // Forwarding costs the results another hop, so it is for a node that has little work of its own.
-  if (NUDGE_SWITCH("NOFWD", 0) == 0 && borrower_.get_queued_seconds() > core_.get_queues().sum_ready_seconds()) {
+  if (borrower_.get_queued_seconds() > core_.get_queues().sum_ready_seconds()) {
     limits.seconds -= borrower_.forward_tasks(thief.id, limits);
   }
   const bool has_forwarded = limits.seconds < seconds;
@@ -323,7 +309,6 @@ bool LoanScheduler::serve_request(Partner& thief, StageKey end_stage, double thi
 }
 
 double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief_busy_seconds) {
-  if (thief.slowdown > NUDGE_SWITCH("THIEF", 100) * median_slowdown_) return 0;
   limits.size_bytes = loans_.count_free_bytes(thief.id);
   if (limits.size_bytes == 0) return 0;
   if (limits.requires_profit) limits.waiting_task_count = count_waiting_tasks();
@@ -368,7 +353,6 @@ void LoanScheduler::request_tasks(TimePoint now) {
 }
 
 bool LoanScheduler::may_request() const {
-  if (NUDGE_SWITCH("NOREQ", 0) != 0 || meter_.get_slowdown() > NUDGE_SWITCH("THIEF", 100) * median_slowdown_) return false;
   return is_active_ && !planner_.is_late() && !engine_.is_recovering() && core_.get_queues().count_visits() == 0;
 }
 
@@ -401,8 +385,7 @@ LoanScheduler::Partner* LoanScheduler::find_next_victim() {
 }
 
 double LoanScheduler::estimate_busy_seconds(TimePoint now) const {
-  const double slowdown = meter_.get_slowdown();
-  return (slowdown + NUDGE_SWITCH("RPESS", 0) * std::max(0.0, slowdown - 1.1 * median_slowdown_)) * (estimate_queued_seconds() + meter_.estimate_running_seconds(now)) / worker_count_;
+  return meter_.get_slowdown() * (estimate_queued_seconds() + meter_.estimate_running_seconds(now)) / worker_count_;
 }
 
 std::size_t LoanScheduler::count_waiting_tasks() const {

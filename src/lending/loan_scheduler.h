@@ -116,8 +116,6 @@ class LoanScheduler final : public TaskLender {
   Step newest_step_;
   double released_seconds_ = 0;            ///< Lendable work that has become ready, and is not yet owed to anybody.
   std::optional<StageKey> blocked_stage_;  ///< Cached until a task becomes ready.
-  StageKey idle_stage_ = 0;  ///< A partner has run out of work of the stages before this one.
-  std::size_t pushed_index_ = 0;
   StageKey requested_stage_ = 0;           ///< The end_stage of the last request.
   std::size_t victim_index_ = 0;           ///< Of the partner that is asked next, modulo their count.
   TimePoint next_serve_time_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "health/wait_meter.h"
 
 namespace nudge {
@@ -153,7 +152,7 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
   if (!next_priority && !idle_since_) idle_since_ = now;
   const TaskPriority end_priority = next_priority.value_or(kLowestPriority);
   for (auto& [id, loan] : loans_) {
-    if (loan.first_priority >= end_priority || (now < loan.due_time && (next_priority || NUDGE_SWITCH("EAGER", 0) < 2))) continue;
+    if (loan.first_priority >= end_priority || now < loan.due_time) continue;
     // Other work gives way only to a loan that has taken twice its time.
     if (next_priority && now < loan.due_time + (loan.due_time - loan.start_time)) continue;
     const std::optional<std::size_t> index = find_backup_index(loan, end_priority);
@@ -171,8 +170,6 @@ std::optional<LentPatch> LoanTable::take_backup_task(std::optional<TaskPriority>
 }
 
 TimePoint LoanTable::get_backup_time(const Loan& loan, const TaskRecord& record) const {
-  if (NUDGE_SWITCH("EAGER", 0) == 1) return loan.due_time;
-  if (NUDGE_SWITCH("EAGER", 0) == 2) return loan.start_time;
   // A backup that is running when the result arrives delays its successors, by at most the time waited before it.
   return std::max(loan.due_time, idle_since_.value_or(loan.due_time)) + from_seconds(record.task.estimated_seconds);
 }

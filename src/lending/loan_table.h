@@ -43,9 +43,6 @@ class LoanTable {
   /// `thief` is zero for this node's own results of start_audit and take_backup_task.
   void add_results(NodeId thief, std::span<TaskResult> results);
 
-  [[nodiscard]] bool has_loan(NodeId thief) const {
-    return std::ranges::any_of(loans_, [&](const auto& entry) { return entry.second.thief == thief; });
-  }
   /// How many more bytes `thief` may hold. Zero while it has not confirmed a cancellation, as it is then stalled.
   [[nodiscard]] std::uint64_t count_free_bytes(NodeId thief) const;
 

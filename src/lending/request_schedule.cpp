@@ -1,6 +1,5 @@
 #include "lending/request_schedule.h"
 
-#include "base/experiment.h"
 #include <algorithm>
 #include <cmath>
 
@@ -59,7 +58,7 @@ double RequestSchedule::get_resolution_seconds() const {
 }
 
 double RequestSchedule::get_budget_seconds_per_request() const {
-  return costs_.get_message_seconds() / (NUDGE_SWITCH("BUDGET", kTimeBudgetShare) * worker_count_);
+  return costs_.get_message_seconds() / (kTimeBudgetShare * worker_count_);
 }
 
 }  // namespace nudge

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "base/experiment.h"
 #include "base/check.h"
 #include "simulator/host_stalls.h"
 
@@ -64,7 +63,6 @@ HardwareProfile get_stalling_profile(std::size_t machine_count) {
   profile.packet_cpu_time = 550us;
   profile.stalls = {};
   profile.host_stalls.emplace();
-  profile.background_cpu_fraction = NUDGE_SWITCH("BG", 0.015);
   profile.late_packet_probability = 0.05;
   profile.max_packet_delay = 10ms;
   return profile;
@@ -89,10 +87,6 @@ HardwareProfile get_stalling_multicore_profile() {
   profile.link_bytes_per_second = 294e6;
   profile.link_cpu_seconds_per_byte = 2e-9;
   profile.host_stalls = HostStallProfile{.median_ratio = 0.09, .ratio_sigma = 1.35};
-  profile.host_stalls->median_ratio = NUDGE_SWITCH("MR", 0.09);
-  profile.host_stalls->median_duration = from_seconds(NUDGE_SWITCH("MD", 12) / 1e3);
-  profile.host_stalls->duration_exponent = NUDGE_SWITCH("DE", 0.4);
-  profile.link_latency = from_seconds(NUDGE_SWITCH("LAT", 0.4) / 1e3);
   return profile;
 }
 

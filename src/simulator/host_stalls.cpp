@@ -5,8 +5,6 @@
 #include <numbers>
 #include <utility>
 
-#include "base/experiment.h"
-
 namespace nudge {
 namespace {
 
@@ -45,8 +43,6 @@ void HostStallSequence::draw_period() {
     component = correlation * component + std::sqrt(1 - correlation * correlation) * draw_normal(random_);
     load += component / std::numbers::sqrt2;
   }
-  // The oracle: a host above this load is replaced at once, and at no cost, by a median one.
-  if (load > NUDGE_SWITCH("MAXLOAD", 100)) load = NUDGE_SWITCH("NEWLOAD", 0);
   const double ratio = compute_stall_ratio(profile_, load);
   const double median_s = to_seconds(profile_.median_duration) * std::pow(ratio, profile_.duration_exponent);
   const double mean_interval_s = median_s * std::exp(profile_.duration_sigma * profile_.duration_sigma / 2) / ratio;
@@ -59,9 +55,7 @@ void HostStallSequence::draw_period() {
       if (start_time >= period_end_time_) break;
       const double duration_s = median_s * std::exp(profile_.duration_sigma * draw_normal(random_));
       const Duration duration = std::min(from_seconds(duration_s), profile_.max_duration);
-      // The oracle of a takeover: other nodes replace a host above TAKELOAD after TAKEOVER ms of each stall.
-      const Duration cap = from_seconds(load > NUDGE_SWITCH("TAKELOAD", -100) ? NUDGE_SWITCH("TAKEOVER", 1e6) / 1e3 : 1e3);
-      pending_stalls_.push_back({start_time, std::min(duration, cap), core_index});
+      pending_stalls_.push_back({start_time, duration, core_index});
       end_time = start_time + duration;
     }
   }

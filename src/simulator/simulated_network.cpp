@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/experiment.h"
 #include "base/check.h"
 #include "transport/link_limits.h"
 
@@ -482,9 +481,6 @@ ProtocolTraffic& SimulatedNetwork::use_protocol(Link& link, MessageType type) {
 }
 
 Duration SimulatedNetwork::get_cpu_time(const Packet& packet) const {
-  // The oracle of loans that cost nothing.
-  if (NUDGE_SWITCH("FREE", 0) != 0 && get_protocol_index(packet.first_type) == static_cast<std::size_t>(Protocol::kStealing))
-    return Duration(20'000);
   const bool is_handshake = packet.kind == Packet::Kind::kConnect;
   return profile_.packet_cpu_time * (is_handshake ? kHandshakePacketCount : 1) +
          profile_.message_cpu_time * packet.messages.size() +
