@@ -31,6 +31,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [tile-table](tile-table.md): the table of owners, and recovery on it.
 - [worker-shares](worker-shares.md): placement by worker count.
 - [loans](loans.md): lending tasks within a step.
+- [repeated-work](repeated-work.md): loans under stalls, and why no node shadows another.
 - [group-plans](group-plans.md): planning loans per group of 256 nodes.
 - [early-requests](early-requests.md): asking for work before it runs out.
 - [idle-owner-loans](idle-owner-loans.md): no loan of a task that an idle worker would start at once.

@@ -16,6 +16,9 @@ payload = {patch_fraction = 0.2, size_kib = 200, modified_kib = 1}
 
 @pytest.mark.parametrize("options", [
     "--network slow --speed-ratio 2",
+    "--network stalling --cost-scale 100 --check",
+    "--network stalling-mild --degrade stalls,30,1,0,100 --cost-scale 100 --check",
+    "--network stalling-multicore --workers 4 --stalling-nodes 2,30,10,200,1 --cost-scale 100 --check",
     "--faults --seed 3",
     "--faults --fault-count 1 --fault-kinds kill",
     "--outage silence,1,0.05,5 --outage-rate dead-link,1,10 --start-skew 0.01 --cost-scale 1000 --check",
