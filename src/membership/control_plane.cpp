@@ -363,6 +363,8 @@ class ReplicatedControlPlane final : public ControlPlane {
     is_listed_ = members->find_member(messenger_.get_self()) != nullptr;
     for (const NodeId id : removed) {
       if (id == messenger_.get_self()) continue;
+      // The epoch goes on until the next view, which a pause can delay.
+      messenger_.block_destination(id);
       platform_.network.disconnect(id);
       tree_.handle_link_failure(id);
     }

@@ -87,13 +87,14 @@ void Messenger::deliver_message(NodeId source, MessageType type, BufferChain pay
   }
 }
 
+void Messenger::block_destination(NodeId peer) {
+  blocked_destinations_.insert(peer);
+  if (const auto held = held_messages_.find(peer); held != held_messages_.end())
+    std::erase_if(held->second.messages, [&](const HeldMessage& message) { return is_blocked(peer, message.traits); });
+}
+
 void Messenger::on_link_failure(NodeId peer, const Address& address, LinkFailure failure, const std::string& detail) {
-  if (peer != self_ && is_member(peer)) {
-    blocked_destinations_.insert(peer);
-    if (const auto held = held_messages_.find(peer); held != held_messages_.end())
-      std::erase_if(held->second.messages,
-                    [&](const HeldMessage& message) { return is_blocked(peer, message.traits); });
-  }
+  if (peer != self_ && is_member(peer)) block_destination(peer);
   for (const LinkFailureHandler& handler : link_failure_handlers_) handler(peer, address, failure, detail);
 }
 

@@ -132,6 +132,8 @@ class Messenger final : private NetworkHandler {
   void set_address_resolver(AddressResolver resolver) { resolver_ = std::move(resolver); }
   /// Without a filter, no peer is a member.
   void set_member_filter(std::function<bool(NodeId)> filter) { member_filter_ = std::move(filter); }
+  /// Messages to `peer` may have been lost, so no further one of this epoch is sent to it.
+  void block_destination(NodeId peer);
   void add_link_failure_handler(LinkFailureHandler handler) { link_failure_handlers_.push_back(std::move(handler)); }
 
   /// Switches to `epoch`, calls `notify_components`, then delivers the messages that were deferred until it.
