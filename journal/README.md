@@ -39,6 +39,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [link-costs](link-costs.md): measuring the cost of a message and a byte.
 - [degraded-nodes](degraded-nodes.md): taking work from a slow node.
 - [late-nodes](late-nodes.md): selecting the nodes whose stalls delay a phase.
+- [late-node-handover](late-node-handover.md): taking their work away without an epoch.
 - [slow-node-epochs](slow-node-epochs.md): lost loans and interrupted handovers.
 - [stealing-policy](stealing-policy.md): the brokered policy of release 0.1.
 - [stealing-rounds](stealing-rounds.md): the cost of that policy's rounds.
