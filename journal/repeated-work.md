@@ -3,7 +3,7 @@
 **Problem.** On 499 machines a solver round waits for whichever machine stalls, and the cores idle for 55 to 70% of the time. Tasks are deterministic, so an idle node could repeat a late one's work.
 Loans also add machines to a round: real runs lent 240,000 tasks, and in about half of the traced rounds the last node's last event was a loan's result.
 
-**Outcome: nothing changed.** No rule for loans gained more than the noise, and shadowing cannot beat exclusion. The prototypes are in 8a0a0000, behind the environment variables named below.
+**Outcome: nothing changed.** No rule for loans gained more than the noise, and no shadow that pays for its inputs beat exclusion. The prototypes are in 8a0a0000, behind the environment variables named below.
 
 All figures are simulated, with [host stalls](simulated-stalls.md): `solver.toml`, mean ms per step from step 3 on, over 5 seeds. Unless stated, they precede the [selection of late nodes](late-nodes.md).
 A difference of one seed varies by about 2%, so that of the means by about 1%.
@@ -59,5 +59,8 @@ The 25 ms are an estimate: 15 to notice the stall, and 10 for 12 partners to com
   Its patches and halos would cost a tenth of the 31 ms per round on average, and all of them on the late nodes, which are the least able to pay.
 - A takeover does nothing against the bursts of 3 to 20 ms stalls that the machines had on another day.
 
-The exclusion here is ideal too. [Late nodes](late-nodes.md) has what the real one gains. Of the 1,021 ms that stalls add to a step, its bound removes 263. The rest is the lost capacity, and the ordinary stalls of the other 90% of the
+The exclusion here is ideal too. A trial build of the [real selection](late-nodes.md) took 2,539 ms on these seeds, and 2,574 with it off; it changed only two of the five runs. So the free takeovers would beat it, but
+the one that pays for its inputs only equals it, and a takeover of the worst hosts would have to find them in the same way.
+
+Of the 1,021 ms that stalls add to a step, ideal exclusion removes 263. The rest is the lost capacity, and the ordinary stalls of the other 90% of the
 machines, of which some machine has a long one in every round. Only fewer global reductions would avoid those.
