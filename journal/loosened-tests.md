@@ -54,3 +54,33 @@ neighbors for their halos. A size is unknown until the initializer returns, and 
 
 So no such bound is promised: the manual counts the trial's two patches as fields. The original limit still applies under `none`, and under `tiles` with a budget
 that omits the trial. `test_trial_does_not_raise_the_maximum_peak_heap` covers the default.
+
+## The tests that changed from 3b5c6a5 to 3cc6d3e4
+
+A model that had changed none of them read each difference. It did not run the former versions.
+
+| test | what had changed | verdict |
+|---|---|---|
+| `implicit_test.cpp`, `RecomputationTest` | Their helpers moved to headers. | As strict. The moved code and the time limits are the same, and the case of a different result keeps its step and its checks. |
+| `ContinuationWithSetupStepsFindsNewGatherTrees` | Deleted. | Right, since that continuation is now refused, which `RefusesSetupStepsAfterAnotherInitialState` checks. |
+| `TaskThatEndsOnlyItsThievesIsNoLongerLent` | The bound of 2 dead nodes became 2 per owner of the patch. The task spares owners, also in backups. It has 2 more seeds. | Weaker, if the patch moves. The old bound was false for 16 of 300 seeds. It remains as an expected failure with a known issue. |
+| The other cases of `fatal_task_test.cpp` | Their arguments became a struct. | As strict. |
+| `IdleLinksCloseWithoutLossOrReordering` | It makes up to 20 attempts, with longer pauses, until either end has reopened the link. | As strict: each attempt checks loss and order, and a failure ends the loop. The two ends together need 3 lookups, so one is still a reopening. |
+| The counts of descriptors in `tcp_network_test.cpp` and `link_thread_test.cpp` | They count only sockets. | The same for sockets. Slightly weaker for a local link: a leaked descriptor of another kind would pass. |
+| `test_busiest_node_grows_far_slower_than_node_count` | 520 and 2,080 nodes became 529 and 2,116, where neither lists its tiles. It bounds migration too, and growth from below. The longest callback is no longer compared. | Stricter for traffic and CPU time. Weaker for the callback: a later one may grow up to the time of the start. The growth of the start and of a tile survey are expected failures with known issues. |
+| `test_patch_with_very_many_children_evicts_no_node` | A non-strict expected failure on real nodes became a strict one in the simulator. | No weaker, since the former could not fail. The new one sees only the survey, and not the other callbacks of that bug. |
+| `test_stored_formats.py`, `test_import.py`, `import_application.cpp` | Helpers were extracted, and cases and input keys added. | As strict. The new keys default to the former behavior. |
+| `planted_faults.toml` | Four faults follow code that moved or was reworded. | As strict. The condition on end marks is negated, and so is its replacement. |
+| Check mode of the examples, and of `edge` | Each has a test of its own, with a timeout of 720 s instead of 180. | As strict: the steps and the comparison are the same, and the timeout only guards against a hang. |
+| `test_stage_with_very_many_early_messages_evicts_no_node` | It waits 180 s instead of 30. | As strict about evictions. A slowdown of up to 6 times now passes. |
+
+## The tests that changed with the late nodes
+
+Compared with 3cc6d3e4, in the same way.
+
+| test | what had changed | verdict |
+|---|---|---|
+| `IsOfSecondOrderInDtWithALimiter`, `SufficesForTwelveDepositingSpeciesInASubcycle`, `BeyondThePatchAreEvenAtACornerWithOneGhostLayer`, and the Python tests that lost their `xfail` | They must pass, with the same limits. | Stricter. |
+| `test_requeued_job_archives_the_disks_of_the_former_one` | It kills the job's monitors first. | As strict: they would archive the steps that the next job must find. Three new tests cover them. |
+| `RouteBatcherTest`, `DegradedClusterTest` | Their fixtures have a new setting. | As strict. It is off in the former cases. |
+| The simulated operator | After `recover`, it may lower `--nodes`. | Right: only after drains, and only if every node asks for that, as the manual says. Any other pause still fails the seed. |
