@@ -2,8 +2,6 @@
 
 import signal
 
-import pytest
-
 from cluster_harness import EXIT_RESUMABLE, get_status
 
 
@@ -13,13 +11,21 @@ def pause_run(cluster):
     cluster.wait_for_status(state="paused")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="paused nodes announce only the stop of a client")
 def test_remote_watch_ends_when_a_signal_stops_a_paused_run(start_cluster, processes):
     cluster = start_cluster(3)
     watch = processes.start_nudge("watch", *cluster.get_connect_arguments(), "--timeout", 10)
     watch.wait_for_lines(1)
     pause_run(cluster)
     cluster.run.process.send_signal(signal.SIGTERM)
+    expected_lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
+    assert watch.wait_for_exit() == expected_lines
+
+
+def test_remote_watch_ends_when_a_paused_run_reaches_max_pause(start_cluster, processes):
+    cluster = start_cluster(3, "--max-pause", 5)
+    watch = processes.start_nudge("watch", *cluster.get_connect_arguments(), "--timeout", 30)
+    watch.wait_for_lines(1)
+    cluster.kill_nodes(2)
     expected_lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
     assert watch.wait_for_exit() == expected_lines
 

@@ -116,6 +116,13 @@ void ClientService::wait_for_clients(std::optional<TimePoint> deadline, std::fun
   notify_if_clients_finished();
 }
 
+bool ClientService::announce_stop(const std::string& reason) {
+  if (!view_ || node_.get_control().get_status().coordinator.empty()) return false;
+  if (stop_reason_.empty()) stop_reason_ = reason;
+  on_status_change();
+  return true;
+}
+
 bool ClientService::is_draining() const {
   const std::optional<Rank> rank = view_ ? view_->find_rank(node_.get_messenger().get_self()) : std::nullopt;
   return rank && view_->get_members()[*rank].is_draining;
@@ -207,8 +214,6 @@ CommandReply ClientService::execute_command(const CommandRequest& request) {
   if (!reply.error.empty()) return reply;
   if (request.kind == CommandKind::kExitNode) {
     reply.is_accepted = on_stop_ != nullptr;
-    // Without a coordinator, a majority may continue the run.
-    is_run_stopping_ |= on_stop_ && view_ && !node_.get_control().get_status().coordinator.empty();
     if (on_stop_) on_stop_(kClientStopReason);
     return reply;
   }
@@ -305,7 +310,7 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     CommitsReply reply{request.request_id, std::move(commits), node_.get_control().get_status()};
     const Step next_step = reply.commits.empty() ? request.first_step : reply.commits.back().step + 1;
     reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
-    if (is_run_stopping_ && reply.status.state == RunState::kPaused) reply.status.reason = kClientStopReason;
+    if (reply.status.state == RunState::kPaused) reply.stop_reason = stop_reason_;
     if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
     if (view_) reply.epoch = view_->get_epoch();
     if (view_) reply.final_step = node_.get_control().get_settings().final_step;

@@ -27,6 +27,9 @@ class ClientService final : public NodeObserver {
   /// positions of the consumers. Waits for clients until `deadline` at most, but at least for that timeout.
   void wait_for_clients(std::optional<TimePoint> deadline, std::function<void()> callback);
 
+  /// Tells the clients that this node exits if the run is paused. Returns false instead if it has no coordinator, since
+  /// a majority may then continue the run.
+  bool announce_stop(const std::string& reason);
   /// `callback` gets the reason when a client stops a run whose log is unavailable.
   void set_stop_callback(std::function<void(const std::string&)> callback) { on_stop_ = std::move(callback); }
 
@@ -75,7 +78,7 @@ class ClientService final : public NodeObserver {
   TimePoint progress_time_;  ///< Of the latest commit or view.
   std::map<NodeId, Session> sessions_;
   std::set<NodeId> waiting_members_;  ///< Have sent a SessionQuery, and await the SessionEnd.
-  bool is_run_stopping_ = false;      ///< A client has told the nodes of this paused run to exit.
+  std::string stop_reason_;           ///< Of announce_stop.
   bool has_announced_readers_ = false;
   std::optional<TimePoint> exit_deadline_;
   std::uint64_t trace_session_id_ = 0;

@@ -10,7 +10,6 @@
 #include "client/client_cache.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
-#include "consensus/client_commands.h"
 #include "transport/listener.h"
 
 namespace nudge {
@@ -29,6 +28,8 @@ constexpr std::size_t kMaxQueryWidth = 256;
 /// The wait for the copy count, which nodes determine anew after each membership change.
 constexpr Duration kCopyCountTimeout = 3s;
 constexpr Duration kDirectoryCheckInterval = 500ms;
+/// Nodes that still answer this long after another one has announced its exit were not stopped with it.
+constexpr Duration kPausedStopTimeout = 10s;
 constexpr const char* kStartingReason = "the nodes are starting";
 
 /// True if the run had not ended when `stored` was written, and can commit without these directories.
@@ -212,7 +213,7 @@ void Cluster::end_session() {
 
 void Cluster::clear_end_status() {
   end_status_.reset();
-  paused_stop_step_.reset();
+  paused_stop_.reset();
 }
 
 void Cluster::renew_session() {
@@ -468,10 +469,12 @@ PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const Commi
   if (has_reader_session()) renew_session();
   if (reply->lost_range) throw LostCommitsError(*reply->lost_range);
 
-  if (reply->status.state != RunState::kPaused) {
-    paused_stop_step_.reset();
-  } else if (reply->status.reason == kClientStopReason) {
-    paused_stop_step_ = std::max(paused_stop_step_.value_or(Step{}), reply->status.committed_step);
+  if (!reply->stop_reason.empty()) {
+    const Step step = std::max(paused_stop_.value_or(RunStatus{}).committed_step, reply->status.committed_step);
+    paused_stop_ = {RunState::kPaused, reply->stop_reason, step};
+    paused_stop_time_ = get_time();
+  } else if (reply->status.state != RunState::kPaused || get_time() > paused_stop_time_ + kPausedStopTimeout) {
+    paused_stop_.reset();
   }
   end_status_ = has_ended(reply->status.state) ? std::optional(reply->status) : std::nullopt;
   if (!end_status_ && reply->final_step != Step{} && reply->status.committed_step >= reply->final_step)
@@ -524,8 +527,8 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
     if (query_nodes(0)) return {{RunState::kRecovering, "the nodes answer slowly", next_step - 1}};
     return poll_directories(next_step, consume_commit, Step{});
   }
-  if (location_.directories.empty() && paused_stop_step_ && next_step > *paused_stop_step_)
-    return {{RunState::kPaused, kClientStopReason, *paused_stop_step_}, false, true};
+  if (location_.directories.empty() && paused_stop_ && next_step > paused_stop_->committed_step)
+    return {*paused_stop_, false, true};
   if (end_status_ && next_step > end_status_->committed_step && !query_nodes(0)) return {*end_status_, false, true};
   std::this_thread::sleep_for(has_had_contact_ ? 200ms : 10ms);
   return {{RunState::kPaused, describe_unreachability(), next_step - 1}};

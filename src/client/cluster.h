@@ -181,13 +181,13 @@ class Cluster {
   bool has_live_endpoint_ = false;  ///< False if no process uses the given directories.
   std::filesystem::path secret_file_;
   KnownArchive known_archive_;
-  bool uses_archive_ = false;  ///< In place of directories that the caller has not given.
-  /// The committed step of paused nodes that have announced their exit on a `stop`.
-  std::optional<Step> needed_step_;  ///< See StoredCluster. Set while only one step is being read.
-  std::optional<Step> paused_stop_step_;
-  std::optional<RunStatus> end_status_;  ///< Set if the last poll has shown that no further step commits.
-  Epoch member_epoch_;                   ///< The latest one whose members are in addresses_.
-  RunId member_run_id_;                  ///< Of member_epoch_. Each job of a campaign counts its epochs from 1.
+  bool uses_archive_ = false;             ///< In place of directories that the caller has not given.
+  std::optional<Step> needed_step_;       ///< See StoredCluster. Set while only one step is being read.
+  std::optional<RunStatus> paused_stop_;  ///< The status of paused nodes that have announced their exit.
+  TimePoint paused_stop_time_;            ///< Of the last such announcement.
+  std::optional<RunStatus> end_status_;   ///< Set if the last poll has shown that no further step commits.
+  Epoch member_epoch_;                    ///< The latest one whose members are in addresses_.
+  RunId member_run_id_;                   ///< Of member_epoch_. Each job of a campaign counts its epochs from 1.
 };
 
 }  // namespace nudge

@@ -82,8 +82,9 @@ struct CommitsReply {
   Epoch epoch;
   std::optional<CommitRange> lost_range;  ///< Set if no member has the first commit requested.
   RunTag run;
-  Step final_step;  ///< Zero if the node has no view.
-  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, lost_range, run, final_step)
+  Step final_step;          ///< Zero if the node has no view.
+  std::string stop_reason;  ///< Set if the run is paused, and this node is about to exit without a logged end.
+  NUDGE_FIELDS(request_id, commits, status, is_last, totals, epoch, lost_range, run, final_step, stop_reason)
 };
 
 /// Answered when there is a commit from `first_step` on, the status changes, or kMaxPollTime has passed.

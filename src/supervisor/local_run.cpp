@@ -5,7 +5,6 @@
 #include "archive/archiver.h"
 #include "client/endpoint_file.h"
 #include "client/secret.h"
-#include "consensus/client_commands.h"
 #include "invocation/output.h"
 #include "invocation/progress.h"
 #include "invocation/setting_options.h"
@@ -117,8 +116,6 @@ ExitCode run_local_cluster(const LocalRunOptions& arguments, const ApplicationFa
     nodes.send_signal(SIGKILL);
     status = reported_status ? *reported_status : follower.follow_directories(options.directory);
   }
-  // Paused nodes have no log in which they could record the stop.
-  if (status.state == RunState::kPaused && status.reason == kClientStopReason) status.state = RunState::kFinished;
   claim_if_archive_is_stored(options);
 
   const ExitCode code = get_exit_code(status, workload.final_step);

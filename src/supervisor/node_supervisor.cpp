@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 
 /// Of a running cluster, which bounds the load on the shared file system.
 constexpr std::size_t kActivityReporterCount = 7;
+/// For the clients to get the announcement of an exit at --max-pause.
+constexpr Duration kStopAnnouncementTime = 500ms;
 
 }  // namespace
 
@@ -33,7 +35,8 @@ NodeSupervisor::NodeSupervisor(const NodeConfig& config, ProcessState& state, Ho
       service_(service),
       wall_timer_(host.get_event_loop(), [this] { request_stop(kWallTimeStopReason); }),
       activity_timer_(host.get_event_loop(), [this] { report_activity(); }),
-      progress_timer_(host.get_event_loop(), [this] { check_progress(); }) {
+      progress_timer_(host.get_event_loop(), [this] { check_progress(); }),
+      exit_timer_(host.get_event_loop(), [this] { node_.get_control().exit_without_log(); }) {
   if (!state.setup_time) state.setup_time = std::chrono::steady_clock::now() - state.start_time;
   for (const int signal_number : kStopSignals) {
     host.set_signal_handler(signal_number,
@@ -96,6 +99,7 @@ void NodeSupervisor::on_status_change() {
 void NodeSupervisor::request_stop(const std::string& reason) {
   if (!state_.stop_reason) state_.stop_reason = reason;
   state_.stop_heartbeat.start_updates();
+  service_.announce_stop(reason);
   node_.get_control().request_exit(reason);
 }
 
@@ -120,7 +124,7 @@ void NodeSupervisor::check_progress() {
   // The run may be healthy, and only this node cut off.
   state_.stop_reason = reason;
   state_.stop_heartbeat.start_updates();
-  node_.get_control().exit_without_log();
+  service_.announce_stop(reason) ? exit_timer_.start(kStopAnnouncementTime) : node_.get_control().exit_without_log();
 }
 
 void NodeSupervisor::complete_invocation(const std::function<void()>& callback) {

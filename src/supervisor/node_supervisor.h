@@ -57,6 +57,7 @@ class NodeSupervisor final : public NodeObserver {
   Timer wall_timer_;
   Timer activity_timer_;
   Timer progress_timer_;
+  Timer exit_timer_;
 };
 
 }  // namespace nudge

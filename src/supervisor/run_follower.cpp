@@ -6,6 +6,7 @@
 
 #include "base/history_gap.h"
 #include "client/secret.h"
+#include "consensus/client_commands.h"
 #include "consensus/marked_steps.h"
 #include "invocation/output.h"
 #include "platform/linux_process.h"
@@ -83,6 +84,14 @@ std::optional<RunStatus> RunFollower::follow_nodes(const std::filesystem::path& 
     }
     if (poll.is_reachable) endpoint_file.finish_start();
     if (on_running && poll.status.state == RunState::kRunning) std::exchange(on_running, {})();
+    if (poll.is_last && poll.status.state == RunState::kPaused && !poll.is_reachable) {
+      // Paused nodes have no log in which they could record their end. After a signal or a time limit, they are
+      // awaited.
+      if (poll.status.reason == kClientStopReason)
+        return RunStatus{RunState::kFinished, kClientStopReason, poll.status.committed_step};
+      cluster.clear_end_status();
+      continue;
+    }
     if (!has_ended(poll.status.state) && !poll.is_last) display_.show_status(poll.status);
     if (poll.totals) display_.show_progress(next_step_ - 1, final_step_, *poll.totals);
     if (poll.is_last) return poll.status;

@@ -7,6 +7,9 @@ stopped the run. `watch --connect` had all steps, but waited for its timeout, by
 **Cause.** The [earlier fix](watch-of-paused-stop.md) sets `is_run_stopping_` only for the command `kExitNode`, and the
 client recognizes only the reason of a client's stop.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A paused node with a coordinator puts the reason of any stop into its replies to polls. A client forgets that if other nodes still answer 10 s later, as after a signal to
+one node.
 
-**Test.** `test_remote_watch_ends_when_a_signal_stops_a_paused_run`, which is expected to fail.
+**Cost.** A node exits 0.5 s later at `--max-pause`, so that its clients get the reply. The reply has one more field.
+
+**Tests.** `test_remote_watch_ends_when_a_signal_stops_a_paused_run` and `test_remote_watch_ends_when_a_paused_run_reaches_max_pause`.
