@@ -1,11 +1,13 @@
 """A recomputation in a run whose archived steps are in another directory than its --archive."""
 
 import contextlib
+import signal
 import subprocess
 
 import pytest
 
-from cluster_harness import SMALL_WORKLOAD, run_nudge, wait_until
+from cluster_harness import (EXIT_RESUMABLE, SMALL_WORKLOAD, export_reference, export_step, get_status, run_nudge,
+                             wait_until)
 from test_settings import run_to_step
 
 # Over twice the interval at which the search for a complete step is repeated.
@@ -56,3 +58,20 @@ def test_abandoned_recomputation_leaves_the_steps_of_a_former_archive_released(s
     start_cluster(3, *options).run.wait_for_lines(10)
     wait_until(lambda: "60 nodes" not in run_nudge("list-steps", "--data-dir", data_directory).stdout.splitlines(),
                "step 60, which no node has, is not listed as saved on the nodes")
+
+
+@pytest.mark.parametrize("uses_signal", [False, True])
+def test_stop_before_a_recomputation_archives_the_last_step(start_cluster, data_directory, tmp_path, uses_signal):
+    archive = tmp_path / "archive"
+    run_to_step(data_directory, 12, "--keep-last", 1)
+    remove_segments(data_directory)
+    cluster = start_cluster(3, "--archive", archive, "--recompute-after", 8)
+    wait_until(lambda: "After 8 s" in cluster.get_status()["reason"], "the run pauses for the lost records")
+    if uses_signal:
+        cluster.run.process.send_signal(signal.SIGTERM)
+    else:
+        run_nudge("stop", "--data-dir", data_directory)
+    cluster.run.wait_for_exit(EXIT_RESUMABLE)
+    step = get_status("--data-dir", data_directory)["committed_step"]
+    assert (export_step(step, tmp_path / "step", "--archive", archive)
+            == export_reference(SMALL_WORKLOAD, 3, step, tmp_path / "reference"))

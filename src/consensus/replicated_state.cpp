@@ -62,10 +62,11 @@ bool is_command_redundant(const ReplicatedState& state, const SetCheckpoint& com
   return has_epoch_ended(state, command.epoch) || step <= point.checkpoint.step ||
          (step <= state.committed_step) != point.recomputation.has_value();
 }
-/// A commit since the decision has made a recomputation unnecessary.
+/// A commit since the decision has made a recomputation unnecessary. After a stop, the archive still needs the step.
 bool is_command_redundant(const ReplicatedState& state, const Rewind& command) {
   const std::optional<Recomputation>& recomputation = command.point.recomputation;
-  return has_epoch_ended(state, command.epoch) || state.outcome != Outcome::kNone ||
+  const bool is_stopped = state.outcome == Outcome::kFinished && !state.outcome_reason.empty();
+  return has_epoch_ended(state, command.epoch) || (state.outcome != Outcome::kNone && !(is_stopped && recomputation)) ||
          (recomputation &&
           (recomputation->commits.empty() || recomputation->get_target_step() != state.committed_step));
 }

@@ -281,7 +281,7 @@ bool Bootstrapper::is_invocation_unfinished() const {
 Bootstrapper::Delay Bootstrapper::check_attendance(Joiners joiners, const std::optional<LatestLog>& latest) const {
   const TimePoint now = platform_.clock.get_time();
   const bool is_continuation = latest && find_member_epoch(joiners) != Epoch{};
-  const bool is_rewound = latest && latest->log.is_rewound && !latest->log.has_outcome;
+  const bool is_rewound = latest && latest->log.is_rewound && (!latest->log.has_outcome || options_.has_been_member);
   const std::size_t expected_count =
       latest && (is_continuation || is_rewound) ? latest->log.member_count : options_.expected_node_count;
   const bool is_quiet =
@@ -473,8 +473,11 @@ void Bootstrapper::finish_round(const Round& round) {
     if (previous) archive_.reconcile_with_archive(state);
     if (previous) apply_prune_marks(joiners_.list_prune_marks(), state);
     if (options_.begin_invocation) options_.begin_invocation(former_settings, state);
-    state.outcome = Outcome::kNone;
-    state.outcome_reason.clear();
+    // A Rewind has restarted the members only to archive the last step.
+    if (!options_.has_been_member || state.outcome != Outcome::kFinished || !state.recovery_point.recomputation) {
+      state.outcome = Outcome::kNone;
+      state.outcome_reason.clear();
+    }
     // The marks themselves follow with the admissions, for which retention might not wait.
     if (options_.keep_end_steps) options_.keep_end_steps(end_steps, state.committed_step, state.variables);
     check_start_sources(state, previous.has_value(), select_main_run(joiners_.get_joiners()));

@@ -220,6 +220,7 @@ void FallbackPolicy::pause_and_retry(const std::string& reason, std::function<vo
 }
 
 void FallbackPolicy::propose_rewind(CommitRecord source) {
+  if (context_.platform.archive == nullptr && context_.control.get_status().state == RunState::kFinished) return;
   const auto error = find_initial_data_error(context_.application, source.step, context_.control.get_variables());
   if (error && !plan_.commits.empty()) {
     return pause_and_retry(

@@ -1,6 +1,5 @@
 // A run that has lost all copies of a record computes its steps again.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "archive/offline_reader.h"
 #include "recovery/recomputation.h"
@@ -98,7 +97,6 @@ TEST_F(RecomputationTest, StopCompletesItSoThatTheLastStepIsArchived) {
   EXPECT_NO_THROW(check_stored_step({&archive}, expected_, last_step));
 }
 
-/// Expected to fail: see the known issues in README.md.
 TEST_F(RecomputationTest, StopDuringThePauseBeforeItArchivesTheLastStep) {
   options_.cluster.machine.has_archive = true;
   get_settings().keep_last = 2;
@@ -109,7 +107,9 @@ TEST_F(RecomputationTest, StopDuringThePauseBeforeItArchivesTheLastStep) {
   SimulatedCluster::find_node(*get_cluster().list_running_machines()[0])->get_control().request_stop("stop");
   get_simulator().run_for(240s);
   EXPECT_EQ(get_cluster().get_acknowledged_step(), last_step);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_cluster().find_failure_reason(), ""), "cannot archive step");
+  EXPECT_EQ(get_cluster().find_failure_reason(), "");
+  VolumeReader archive(get_simulator().get_archive());
+  EXPECT_NO_THROW(check_stored_step({&archive}, expected_, last_step));
 }
 
 TEST_F(RecomputationTest, ReplacesRecordsOfWhichEveryCopyIsCorrupt) {

@@ -12,8 +12,15 @@
 
 In the auditor's scenario, 4 of 4 stops during the recomputation took 13 to 24 s on a loaded machine, archived the last step and exited with 75.
 
-**Open.** A stop during the pause before it exits with 1 after 90 s, and names the lost records: the log accepts no rewind after the end. Accepting one changes how
-log entries are applied, and restarts every node of an invocation that has ended. That was not tried.
-`StopDuringThePauseBeforeItArchivesTheLastStep` is expected to fail.
+**A stop during the pause before it** still exited with 1 after 90 s, because the log accepted no rewind after the end. It now accepts one after a stop. The restarted members keep the
+outcome when they start the log again, so they compute only what the archive needs. A resume clears it as before.
 
-**Test.** `RecomputationTest.StopCompletesItSoThatTheLastStepIsArchived`.
+| option | verdict |
+|---|---|
+| Defer the stop until the rewind | Stored logs would replay differently, and the search can wait for an archive without a limit. |
+| Clear the outcome, and repeat the stop after the restart | Only the node that got the signal or the command knows of it, and that node may die. |
+
+The stop does not shorten `--recompute-after`, since the lost nodes may still return. With a value far above the default of 60 s, the archiver gives up first.
+
+**Tests.** `RecomputationTest.StopCompletesItSoThatTheLastStepIsArchived`, `StopDuringThePauseBeforeItArchivesTheLastStep` and
+`test_stop_before_a_recomputation_archives_the_last_step`.
