@@ -214,7 +214,8 @@ void Archiver::probe_directory() {
 }
 
 bool Archiver::is_resumed() const {
-  return find_resume_point(context_.control.get_variables()).value_or(ResumePoint{}).committed_step != Step{};
+  return find_resume_point(context_.control.get_variables()).value_or(ResumePoint{}).committed_step >
+         context_.retention.get_target_state().origin_step;
 }
 
 void Archiver::record_start() {
