@@ -139,7 +139,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [multigrid](multigrid.md): the elliptic solver, and operations along axes.
 - [line-pivoting](line-pivoting.md): tridiagonal lines that are not diagonally dominant.
 - [solved-components](solved-components.md): keeping relations between components that are solved one by one.
-- [exchange-chain](exchange-chain.md): the hops of a step, and a gather tree that is flattened within it.
+- [exchange-chain](exchange-chain.md): the hops of a step, and why a flat gather tree lost.
 - [solver-speed](solver-speed.md): kept setups, a predicted guess, and faster lines and planes.
 - [coarse-grid](coarse-grid.md): the serial parts of a solve, and two distributed designs that lost.
 - [implicit-steps](implicit-steps.md): Krylov solves and error-controlled implicit steps.

@@ -57,8 +57,6 @@ class Operation {
   virtual void declare_tasks(const PatchStage& stage, StageBuilder& builder) const;
   /// For the stage of the kernel whose early_sender this operation is.
   virtual void declare_early_tasks(const PatchStage& /*stage*/, StageBuilder& /*builder*/) const {}
-  /// True if all patches run a further stage of this operation, which waits longer than this one.
-  [[nodiscard]] virtual bool is_preparing(const PatchStage& /*stage*/) const { return false; }
   /// Called after the tasks, or at once if there are none. Returns the next operation, or kNoOperation if it has ended
   /// the step.
   virtual int finish_stage(PatchStage& /*stage*/, StageOutcome& /*outcome*/) const { return index + 1; }

@@ -25,9 +25,6 @@ enum Round : int {
   kFirstBufferRound,
 };
 
-/// The values of Cursor::has_regrid_plan.
-enum PlanState : std::uint8_t { kNoPlan, kCompletePlan, kRefinementDecided };
-
 /// The links over which one round receives or sends a flag.
 class FlagRoute {
  public:
@@ -62,7 +59,7 @@ class FlagRoute {
     const int sender_level = is_incoming_ ? link.level : location.level;
     if (round_ <= kCollectRefinements) {
       return sender_level < stage_.program.topology.get_options().max_level &&
-             (!is_incoming_ || (round_ == kDecideRefinement) == link.is_finer());
+             (round_ == kCollectRefinements || link.is_finer());
     }
     if (sender_level == 0 || round_ > kCollectCoarsenings) return false;
     if (round_ == kCollectCoarsenings) return true;
@@ -88,7 +85,7 @@ Refinement limit_to_possible(const PatchStage& stage, Refinement change) {
 void apply_flag(const PatchStage& stage, int round, std::size_t link_index, bool flag, RegridPlan& plan) {
   bool prevents_coarsening = false;
   if (round == kDecideRefinement) {
-    if (flag) plan.change = plan.link_changes[link_index] = Refinement::kRefine;
+    if (flag) plan.change = Refinement::kRefine;
   } else if (round == kCollectRefinements) {
     if (flag) plan.link_changes[link_index] = Refinement::kRefine;
     prevents_coarsening = flag && !stage.get_links()[link_index].is_coarser();
@@ -121,12 +118,19 @@ class AgreementOperation final : public Operation {
   }
 
   [[nodiscard]] bool has_tasks(const PatchStage& stage) const override {
-    return stage.get_cursor().has_regrid_plan != kCompletePlan && stage.program.is_regrid_step(stage.step);
+    return stage.get_cursor().has_regrid_plan == 0 && stage.program.is_regrid_step(stage.step);
   }
 
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override {
-    if (stage.get_cursor().has_regrid_plan == kNoPlan) declare_decision(stage, builder);
-    if (stage.get_operation().is_preparing(stage)) return;
+    if (!accesses.halo_fields.empty()) {
+      builder.add_task(halo_task_, 0, TaskKind::kCommunication);
+      for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
+      get_exchange(stage).declare_sends(builder);
+    }
+    builder.allocate_scratch(plan_block_, sizeof(RegridPlan));
+    const int buffer_round_count = RefinementBuffer(stage, kFirstBufferRound).count_rounds();
+    for (int round = 0; round < buffer_round_count; ++round) declare_round(stage, builder, kFirstBufferRound + round);
+    declare_round(stage, builder, kDecideRefinement);
     declare_round(stage, builder, kCollectRefinements);
     for (int axis = 0; stage.get_location().level > 0 && axis < stage.program.topology.get_dimension_count(); ++axis) {
       declare_round(stage, builder, kFirstVote + axis);
@@ -137,9 +141,7 @@ class AgreementOperation final : public Operation {
   }
 
   int finish_stage(PatchStage& stage, StageOutcome& /*outcome*/) const override {
-    if (has_tasks(stage))
-      stage.get_cursor().has_regrid_plan =
-          stage.get_operation().is_preparing(stage) ? kRefinementDecided : kCompletePlan;
+    if (has_tasks(stage)) stage.get_cursor().has_regrid_plan = 1;
     return index + 1;
   }
 
@@ -177,18 +179,6 @@ class AgreementOperation final : public Operation {
   [[nodiscard]] static bool completes_change(const PatchStage& stage, int round) {
     const int last_vote = kFirstVote + stage.program.topology.get_dimension_count() - 1;
     return round == (stage.get_location().level > 0 ? last_vote : kDecideRefinement);
-  }
-
-  void declare_decision(const PatchStage& stage, StageBuilder& builder) const {
-    if (!accesses.halo_fields.empty()) {
-      builder.add_task(halo_task_, 0, TaskKind::kCommunication);
-      for (const Field field : accesses.halo_fields) builder.reads(get_current_block(field));
-      get_exchange(stage).declare_sends(builder);
-    }
-    builder.allocate_scratch(plan_block_, sizeof(RegridPlan));
-    const int buffer_round_count = RefinementBuffer(stage, kFirstBufferRound).count_rounds();
-    for (int round = 0; round < buffer_round_count; ++round) declare_round(stage, builder, kFirstBufferRound + round);
-    declare_round(stage, builder, kDecideRefinement);
   }
 
   void declare_round(const PatchStage& stage, StageBuilder& builder, int round) const {

@@ -26,7 +26,6 @@ struct RegridPlan {
 void add_agreement_operation(Program& program);
 /// The agreement_operation if the current stage also runs the tasks of the agreement, or else null. That
 /// is the step's first stage that computes or writes a field, so the criterion sees the fields as the step found them.
-/// If that stage is_preparing, it only decides who refines, and the next one runs the other rounds.
 [[nodiscard]] const Operation* find_overlapped_agreement(const PatchStage& stage);
 
 }  // namespace nudge::mesh

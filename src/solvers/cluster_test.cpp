@@ -105,16 +105,12 @@ TEST(Solvers, PredictedGuessesAndKeptSetupsMatchTheReferenceUnderFaults) {
   expect_reference_under_faults(simulation);
 }
 
-TEST(Solvers, FlatTreesAndEarlyGuessesMatchTheReferenceUnderFaults) {
-  Simulation<2> simulation({.root_patches = {11, 6}, .patch_cells = 4, .max_level = 1});
+TEST(Solvers, EarlyGuessesMatchTheReferenceUnderFaults) {
+  Simulation<2> simulation({.root_patches = {3, 3}, .patch_cells = 4, .max_level = 1});
   const Field source = simulation.add_field("source");
   const Field potential = simulation.add_field("potential", {.halo_width = 1, .wall = reflect_odd});
   simulation.set_initializer([](Region&) {});
-  simulation.set_refinement_criterion(
-      [criterion = create_random_criterion(1)](const Region& region) {
-        return region.get_geometry().lower[0] < 0.2 ? criterion(region) : Refinement::kKeep;
-      },
-      {potential});
+  simulation.set_refinement_criterion(create_random_criterion(1), {potential});
   const auto update_source = [=](Region& region) {
     region.for_each_cell([&, phi = region.read(potential), values = region.write(source)](const Index& cell) {
       values(cell) = phi(shift_index(cell, 0, 1)) + get_noise(region.get_geometry().get_cell_center(cell));
@@ -128,7 +124,7 @@ TEST(Solvers, FlatTreesAndEarlyGuessesMatchTheReferenceUnderFaults) {
     simulation.add_elliptic_solve("repeated", problem);
   };
   simulation.add_do_while(add_iteration, [](Control& control) { return control.get_iteration() < 2; });
-  EXPECT_GT(run_simulation(simulation, 3, true).back().patches.size(), 66);
+  EXPECT_GT(run_simulation(simulation, 3, true).back().patches.size(), 9);
   expect_reference_under_faults(simulation);
 }
 

@@ -141,9 +141,7 @@ int CollectiveOperation::finish_stage(PatchStage& stage, StageOutcome& outcome) 
     state = discovery_->get_neighbors(stage, patch, merges_records());
     const ComponentRelation relation = survey_ ? survey_->get_relation(patch) : ComponentRelation::kGeneral;
     const bool is_unrelated = relation <= (is_limiter_affine() ? ComponentRelation::kOffset : ComponentRelation::kNone);
-    state.insert(state.begin(), 0);
-    const Progress progress{.is_unrelated = is_unrelated, .parameter = plan_first_stage(stage, patch)};
-    state.front() = std::bit_cast<std::uint64_t>(progress);
+    state.insert(state.begin(), std::bit_cast<std::uint64_t>(Progress{.is_unrelated = is_unrelated}));
     return index;
   }
   if (const std::optional<std::uint64_t> parameter = plan_next_stage(stage, patch)) {
@@ -167,10 +165,9 @@ MessageChannel CollectiveOperation::get_channel(const PatchStage& stage, int exc
   return {index, stage.get_cursor().branch_count << 8U | count / kMaxStageCount, count % kMaxStageCount};
 }
 
-GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index, int tree_index,
-                                         int stage_offset) const {
+GatherTree CollectiveOperation::get_tree(const PatchStage& stage, int round_trip_index, int tree_index) const {
   return {stage.id, std::span(stage.descriptor.operation_state).subspan(1), tree_index,
-          get_channel(stage, round_trip_index, stage_offset).get_tag()};
+          get_channel(stage, round_trip_index).get_tag()};
 }
 
 void CollectiveOperation::declare_operands(const PatchStage& stage, StageBuilder& builder) const {

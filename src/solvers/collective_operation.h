@@ -64,8 +64,6 @@ class CollectiveOperation : public Operation {
   /// stores its inputs in a work block, and the last makes one round trip for all.
   using Batch = std::vector<const CollectiveOperation*>;
 
-  /// Returns the parameter of the first stage.
-  virtual std::uint64_t plan_first_stage(PatchStage& /*stage*/, const PatchEditor& /*patch*/) const { return 0; }
   /// Returns the parameter of a further stage, or nothing to end the operation.
   virtual std::optional<std::uint64_t> plan_next_stage(PatchStage& /*stage*/, PatchEditor& /*patch*/) const {
     return std::nullopt;
@@ -113,13 +111,13 @@ class CollectiveOperation : public Operation {
   [[nodiscard]] static Progress get_progress(const PatchStage& stage);
   /// `exchange_index` is below 256. `stage_offset` is 1 for messages that the next stage receives.
   [[nodiscard]] MessageChannel get_channel(const PatchStage& stage, int exchange_index, int stage_offset = 0) const;
-  [[nodiscard]] const TreeDiscovery& get_discovery() const { return *discovery_; }
+  /// The index of the first operation that the constructor has appended.
+  [[nodiscard]] int get_discovery_index() const { return discovery_->index; }
   /// Above 1 only if there is a find_slice_axis.
   [[nodiscard]] static int count_trees(const PatchStage& stage) {
     return static_cast<int>(stage.descriptor.operation_state[1]);
   }
-  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0,
-                                    int stage_offset = 0) const;
+  [[nodiscard]] GatherTree get_tree(const PatchStage& stage, int round_trip_index = 0, int tree_index = 0) const;
 
   /// As load_operand, for the factor alone, which is not checked.
   [[nodiscard]] double evaluate_factor(const PatchStage& stage, const TaskContext& task, const Operand& operand) const;

@@ -133,12 +133,7 @@ void GatherTree::declare_received_records(StageBuilder& builder) const {
 }
 
 void GatherTree::declare_answer(StageBuilder& builder) const {
-  declare_received_records(builder);
-  declare_sent_replies(builder);
-}
-
-void GatherTree::declare_sent_replies(StageBuilder& builder) const {
-  builder.sends(patch_, tag_ + 1);
+  declare_received_records(builder.sends(patch_, tag_ + 1));
   for (const std::uint64_t child : children_) builder.sends({child}, tag_ + 1);
 }
 

@@ -81,17 +81,12 @@ class GatherTree {
 
   /// For the root's task that calls receive_records and send_replies.
   void declare_answer(StageBuilder& builder) const;
-  /// For one that calls only send_replies.
-  void declare_sent_replies(StageBuilder& builder) const;
   /// For one that calls only receive_records.
   void declare_received_records(StageBuilder& builder) const;
   /// Returns the records of all patches, in an order that depends only on the mesh.
   [[nodiscard]] std::vector<GatheredRecord> receive_records(const TaskContext& task) const;
-  /// If this tree is a flattened one, `child_counts` has those of the original tree, in preorder like the children.
   template <typename Summary>
-  [[nodiscard]] Summary receive_summary(const TaskContext& task,
-                                        std::span<const std::uint64_t> child_counts = {}) const {
-    if (std::size_t rank = 0; !child_counts.empty()) return receive_subtree<Summary>(task, child_counts, rank);
+  [[nodiscard]] Summary receive_summary(const TaskContext& task) const {
     Summary summary(open_summary(task, patch_));
     add_child_summaries(task, summary);
     return summary;
@@ -111,22 +106,6 @@ class GatherTree {
   template <typename Summary>
   void add_child_summaries(const TaskContext& task, Summary& summary) const {
     for (const std::uint64_t child : children_) summary.add_summary(open_summary(task, {child}));
-  }
-  /// Advances `rank`, the preorder index, beyond the subtree.
-  template <typename Summary>
-  [[nodiscard]] Summary receive_subtree(const TaskContext& task, std::span<const std::uint64_t> child_counts,
-                                        std::size_t& rank) const {
-    Summary summary(open_summary(task, rank == 0 ? patch_ : PatchId{children_[rank - 1]}));
-    for (std::uint64_t count = child_counts[rank++]; count > 0; --count) {
-      if (child_counts[rank] == 0) {
-        summary.add_summary(open_summary(task, {children_[rank++ - 1]}));
-        continue;
-      }
-      ArrayPacker packed;
-      receive_subtree<Summary>(task, child_counts, rank).pack_summary(packed);
-      summary.add_summary(ArrayUnpacker(packed.get_bytes()));
-    }
-    return summary;
   }
   void send_message(TaskContext& task, ConstBytes summary, const ArrayPacker* record) const;
 

@@ -183,7 +183,7 @@ void MultigridSolve::answer_reports(const PatchStage& stage, TaskContext& task) 
   const CycleStatus status = get_status(stage);
   const GatheredLevel gathered_level(stage.program.topology, gathered_grid);
   if (status.has_action(KrylovAction::kTestGuess)) store_gathered_system(stage, task, gathered_grid, records);
-  CycleSums sums = receive_summary<CycleSums>(get_tree(stage, kCycleRoundTrip), task);
+  CycleSums sums = get_tree(stage, kCycleRoundTrip).receive_summary<CycleSums>(task);
   std::vector<double>& direction_means = sums.direction_integrals;
   const std::size_t cell_count = gathered_grid.count_cells();
   std::vector<double> residual(records.size() * cell_count), image(residual.size());

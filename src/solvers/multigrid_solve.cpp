@@ -21,8 +21,7 @@ void MultigridSolve::compile(Program& program) {
     *block = reserve_work_block(program);
   }
   // Another number of blocks would change the ids of the stored gather trees of later solves.
-  const BlockId flat_tree_block = program.reserve_block("flat gather tree");
-  reserve_work_block(program);
+  for (int unused = 0; unused < 2; ++unused) reserve_work_block(program);
   interpolation_ = select_interpolation(program, false);
   compile_operand_check(program);
   compile_modes(program, interpolation_, blocks_.residual, status_block_);
@@ -49,47 +48,10 @@ void MultigridSolve::compile(Program& program) {
   smooth_task_ = add_task_type(".smooth", &MultigridSolve::continue_cycle);
   apply_task_ = add_task_type(".apply", &MultigridSolve::end_cycle);
   end_test_task_ = add_task_type(".end_test", &MultigridSolve::end_test);
-  if (has_modes()) return;
   compile_early_guess(program);
-  flat_tree_ = FlatTree::compile_tree(program, get_discovery(), flat_tree_block);
-  count_task_ = add_task_type(".count_member", &MultigridSolve::count_member);
-  flatten_task_ = add_task_type(".flatten_tree", &MultigridSolve::store_flat_tree);
-}
-
-bool MultigridSolve::select_flat_tree(PatchStage& stage, const PatchEditor& patch) const {
-  std::vector<std::uint64_t>& state = stage.descriptor.operation_state;
-  const std::optional<TreeNeighbors> neighbors = flat_tree_->find_neighbors(patch, std::span(state).subspan(1));
-  if (!neighbors) return false;
-  state.resize(1);
-  state.insert(state.end(), neighbors->begin(), neighbors->end());
-  return true;
-}
-
-void MultigridSolve::declare_answer(const GatherTree& tree, StageBuilder& builder) const {
-  tree.declare_answer(builder.writes(control_block_));
-  if (flat_tree_) builder.reads(flat_tree_->get_block());
-}
-
-void MultigridSolve::declare_reply(const GatherTree& tree, StageBuilder& builder) const {
-  tree.declare_reply(builder);
-  // Otherwise one message could make this task ready, so the runtime would visit the root for each record.
-  if (tree.is_root()) builder.reads(control_block_);
-}
-
-std::uint64_t MultigridSolve::encode_survey_part(SurveyPart part) {
-  return std::bit_cast<std::uint64_t>(CycleStatus{.survey_part = static_cast<std::uint64_t>(part)});
-}
-
-std::uint64_t MultigridSolve::plan_first_stage(PatchStage& stage, const PatchEditor& patch) const {
-  return encode_survey_part(flat_tree_ && !select_flat_tree(stage, patch) ? SurveyPart::kGather : SurveyPart::kWhole);
 }
 
 std::optional<std::uint64_t> MultigridSolve::plan_next_stage(PatchStage& stage, PatchEditor& patch) const {
-  if (get_status(stage).get_survey_part() == SurveyPart::kGather) return encode_survey_part(SurveyPart::kStoreTree);
-  if (get_status(stage).get_survey_part() == SurveyPart::kStoreTree) {
-    select_flat_tree(stage, patch);
-    return encode_survey_part(SurveyPart::kReply);
-  }
   if (get_status(stage).has_action(KrylovAction::kFinish)) {
     record_contributions(stage);
     return std::nullopt;
@@ -145,7 +107,7 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (reads_properties) builder.reads(properties_block_);
   tree.declare_record(builder);
   if (tree.is_root()) {
-    declare_answer(tree, builder.add_task(answer_task_).reads(properties_block_));
+    tree.declare_answer(builder.add_task(answer_task_).reads(properties_block_).writes(control_block_));
     get_status(stage).has_action(KrylovAction::kTestGuess) ? builder.writes(system_block_)
                                                            : builder.reads(system_block_);
   }
@@ -155,6 +117,12 @@ void MultigridSolve::declare_tasks(const PatchStage& stage, StageBuilder& builde
   if (reads_properties) builder.reads(properties_block_);
   declare_reply(tree, builder.writes(history_block_));
   declare_sends(stage, builder, get_channel(stage, 0, 1));
+}
+
+void MultigridSolve::declare_reply(const GatherTree& tree, StageBuilder& builder) const {
+  tree.declare_reply(builder);
+  // Otherwise one message could make this task ready, so the runtime would visit the root for each record.
+  if (tree.is_root()) builder.reads(control_block_);
 }
 
 void MultigridSolve::declare_cycle(const PatchStage& stage, StageBuilder& builder) const {

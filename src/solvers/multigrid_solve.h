@@ -1,15 +1,13 @@
 // The stages and tasks of an elliptic solve along two or three axes. See docs/internals/solver-methods.md.
 //
 // A plane with FourierModes starts with the stage of FourierSolve. The next stage surveys the problem and predicts the
-// guess, which may already be the solution. It is split into the SurveyParts if it also finds the step's FlatTree. The
-// next builds the hierarchy and tests the guess. Each later stage but the last is one cycle, or a test of the true
-// residual. A cycle's last task applies the root's reply and sends the next stage's first messages, so that they need
-// not wait for the stage change.
+// guess, which may already be the solution. The next builds the hierarchy and tests the guess. Each later stage but the
+// last is one cycle, or a test of the true residual. A cycle's last task applies the root's reply and sends the next
+// stage's first messages, so that they need not wait for the stage change.
 #pragma once
 
 #include "solvers/constant_modes.h"
 #include "solvers/cycle_vectors.h"
-#include "solvers/flat_tree.h"
 #include "solvers/fourier_solve.h"
 #include "solvers/krylov.h"
 
@@ -24,21 +22,14 @@ class MultigridSolve final : public FourierSolve {
   void compile(Program& program) override;
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const override;
   void declare_early_tasks(const PatchStage& stage, StageBuilder& builder) const override;
-  [[nodiscard]] bool is_preparing(const PatchStage& stage) const override {
-    const SurveyPart part = get_status(stage).get_survey_part();
-    return part == SurveyPart::kGather || part == SurveyPart::kStoreTree;
-  }
 
  private:
-  enum class SurveyPart : std::uint8_t { kWhole, kGather, kStoreTree, kReply };
-
   /// The parameter of each stage.
   struct CycleStatus {
     [[nodiscard]] bool has_action(KrylovAction expected) const { return static_cast<KrylovAction>(action) == expected; }
     [[nodiscard]] BlockId get_source_block(const CycleBlocks& blocks) const {
       return has_action(KrylovAction::kCycleOnImage) ? blocks.image : blocks.residual;
     }
-    [[nodiscard]] SurveyPart get_survey_part() const { return static_cast<SurveyPart>(survey_part); }
     [[nodiscard]] bool is_test() const {
       return has_action(KrylovAction::kTestGuess) || has_action(KrylovAction::kTestSolution);
     }
@@ -58,8 +49,7 @@ class MultigridSolve final : public FourierSolve {
     std::uint64_t has_result : 1 = 0;  ///< Set if the solve has needed no hierarchy.
     std::uint64_t spare_correction_index : 4 = 0;
     std::int64_t scale_index : 5 = 0;  ///< Of the right-hand side.
-    std::uint64_t survey_part : 2 = 0;
-    std::uint64_t unused_bits : 25 = 0;
+    std::uint64_t unused_bits : 27 = 0;
   };
 
   /// What a patch keeps of the survey.
@@ -96,30 +86,17 @@ class MultigridSolve final : public FourierSolve {
             resolve_interpolation(stage, interpolation_) != LevelInterpolation::kConstant &&
                 !get_status(stage).omits_interpolation};
   }
-  [[nodiscard]] static std::uint64_t encode_survey_part(SurveyPart part);
-  std::uint64_t plan_first_stage(PatchStage& stage, const PatchEditor& patch) const override;
   std::optional<std::uint64_t> plan_next_stage(PatchStage& stage, PatchEditor& patch) const override;
-  /// Makes the operation use the flat_tree_. Returns false if that is not known yet.
-  bool select_flat_tree(PatchStage& stage, const PatchEditor& patch) const;
-  /// For the root's task that calls receive_summary.
-  void declare_answer(const GatherTree& tree, StageBuilder& builder) const;
-  void declare_reply(const GatherTree& tree, StageBuilder& builder) const;
-  template <typename Summary>
-  [[nodiscard]] Summary receive_summary(const GatherTree& tree, const TaskContext& task) const {
-    return tree.receive_summary<Summary>(
-        task, flat_tree_ ? flat_tree_->read_child_counts(task) : std::span<const std::uint64_t>());
-  }
 
   /// Lets the kernel before this operation send the guess's traces, if that changes nothing which they depend on.
   void compile_early_guess(Program& program);
   /// The first stage of this operation, as far as the guess's traces depend on it, for that kernel's `stage`.
   [[nodiscard]] PatchStage create_first_stage(const PatchStage& stage) const;
   void declare_guess_traces(const PatchStage& stage, StageBuilder& builder, TaskType task_type) const;
-
-  void declare_survey(const PatchStage& stage, StageBuilder& builder) const;
-  void declare_survey_gather(const PatchStage& stage, StageBuilder& builder) const;
-  void declare_survey_reply(const PatchStage& stage, StageBuilder& builder) const;
   void declare_corrections(StageBuilder& builder) const;
+  /// For the task that calls GatherTree::receive_reply.
+  void declare_reply(const GatherTree& tree, StageBuilder& builder) const;
+  void declare_survey(const PatchStage& stage, StageBuilder& builder) const;
   void declare_setup(const PatchStage& stage, StageBuilder& builder) const;
   void declare_cycle(const PatchStage& stage, StageBuilder& builder) const;
   void declare_test(const PatchStage& stage, StageBuilder& builder) const;
@@ -131,8 +108,6 @@ class MultigridSolve final : public FourierSolve {
   // The tasks of multigrid_survey.cpp, multigrid_setup.cpp and multigrid_iteration.cpp, in order.
   void send_guess_traces(const PatchStage& stage, TaskContext& task) const;
   void survey_problem(const PatchStage& stage, TaskContext& task) const;
-  void count_member(const PatchStage& stage, TaskContext& task) const;
-  void store_flat_tree(const PatchStage& stage, TaskContext& task) const;
   void answer_survey(const PatchStage& stage, TaskContext& task) const;
   void apply_survey(const PatchStage& stage, TaskContext& task) const;
   void coarsen_problem(const PatchStage& stage, TaskContext& task) const;
@@ -188,8 +163,6 @@ class MultigridSolve final : public FourierSolve {
 
   LevelInterpolation interpolation_ = LevelInterpolation::kLimited;
   CycleBlocks blocks_;
-  std::optional<FlatTree> flat_tree_;
-  bool has_early_guess_ = false;
   std::vector<Field> corrections_;
   std::vector<double> zeros_;     ///< One per cell, if there are corrections_.
   BlockId solution_block_ = 0;    ///< The result field keeps its values until the end, since an operand may read them.
@@ -198,9 +171,7 @@ class MultigridSolve final : public FourierSolve {
   BlockId status_block_ = 0;      ///< The next stage's parameter.
   BlockId control_block_ = 0;     ///< On the root: the KrylovControl, the mean_weights and the gathered stored images.
   BlockId system_block_ = 0;      ///< On the root: the GatheredLevel, and the gathered weights of the ConstantModes.
-  TaskType count_task_ = 0;
-  TaskType flatten_task_ = 0;
-  TaskType early_guess_task_ = 0;
+  std::optional<TaskType> early_guess_task_;  ///< Replaces send_guess_task_ in the first stage.
   TaskType send_guess_task_ = 0;
   TaskType survey_task_ = 0;
   TaskType answer_survey_task_ = 0;

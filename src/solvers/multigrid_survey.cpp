@@ -7,10 +7,10 @@
 namespace nudge::mesh {
 
 void MultigridSolve::compile_early_guess(Program& program) {
-  const int previous_index = get_discovery().index - 1;
+  const int previous_index = get_discovery_index() - 1;
   const EllipticProblem& problem = get_problem();
-  if (corrections_.empty() || previous_index < 0 || !accesses.awaited_reductions.empty() || has_component_survey() ||
-      program.fields[problem.solution.field.index].lifetime != Lifetime::kPersistent) {
+  if (corrections_.empty() || has_modes() || previous_index < 0 || !accesses.awaited_reductions.empty() ||
+      has_component_survey() || program.fields[problem.solution.field.index].lifetime != Lifetime::kPersistent) {
     return;
   }
   // No jump leads to the operation after a kernel, and a kernel changes no scalar.
@@ -21,7 +21,6 @@ void MultigridSolve::compile_early_guess(Program& program) {
   for (const Operand& input : inputs) {
     if (input.values && contains_handle(kernel->accesses.written_fields, input.values->field)) return;
   }
-  has_early_guess_ = true;
   kernel->early_sender = this;
   early_guess_task_ = program.add_task_type(name + ".send_guess", [this](const PatchStage& stage, TaskContext& task) {
     send_guess_traces(create_first_stage(stage), task);
@@ -36,52 +35,34 @@ PatchStage MultigridSolve::create_first_stage(const PatchStage& stage) const {
 }
 
 void MultigridSolve::declare_early_tasks(const PatchStage& stage, StageBuilder& builder) const {
-  declare_guess_traces(create_first_stage(stage), builder, early_guess_task_);
+  declare_guess_traces(create_first_stage(stage), builder, early_guess_task_.value());
 }
 
 void MultigridSolve::declare_guess_traces(const PatchStage& stage, StageBuilder& builder, TaskType task_type) const {
-  if (corrections_.empty()) return;
   declare_operands(stage, builder.add_task(task_type).reads(get_result_block()));
   declare_corrections(builder);
   declare_sends(stage, builder, get_channel(stage, kGuessExchange));
 }
 
-void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
-  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  switch (get_status(stage).get_survey_part()) {
-    case SurveyPart::kWhole:
-      declare_survey_gather(stage, builder);
-      if (tree.is_root()) declare_answer(tree, builder.add_task(answer_survey_task_));
-      return declare_survey_reply(stage, builder);
-    case SurveyPart::kGather:
-      FlatTree::declare_count(stage, builder.add_task(count_task_, 0, TaskKind::kCommunication));
-      return declare_survey_gather(stage, builder);
-    case SurveyPart::kStoreTree:
-      builder.add_task(flatten_task_, 0, TaskKind::kCommunication).writes(control_block_);
-      return flat_tree_->declare_store(stage, builder, get_tree(stage, kSurveyRoundTrip, 0, -1));
-    case SurveyPart::kReply:
-      if (tree.is_root()) tree.declare_sent_replies(builder.add_task(answer_survey_task_).writes(control_block_));
-      return declare_survey_reply(stage, builder);
-  }
-}
-
-void MultigridSolve::declare_survey_gather(const PatchStage& stage, StageBuilder& builder) const {
-  if (!has_early_guess_ || get_progress(stage).stage_index > 0) declare_guess_traces(stage, builder, send_guess_task_);
-  declare_operands(stage, builder.add_task(survey_task_));
-  get_tree(stage, kSurveyRoundTrip).declare_record(builder);
-  if (corrections_.empty()) return;
-  declare_receives(stage, builder.reads(get_result_block()), get_channel(stage, kGuessExchange));
-  declare_corrections(builder);
-}
-
-void MultigridSolve::declare_survey_reply(const PatchStage& stage, StageBuilder& builder) const {
-  declare_operands(stage, builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_));
-  declare_reply(get_tree(stage, kSurveyRoundTrip), builder.writes(blocks_.direction).writes(get_result_block()));
-  declare_corrections(builder);
-}
-
 void MultigridSolve::declare_corrections(StageBuilder& builder) const {
   for (const Field field : corrections_) builder.reads(get_current_block(field));
+}
+
+void MultigridSolve::declare_survey(const PatchStage& stage, StageBuilder& builder) const {
+  const bool has_sent_guess = early_guess_task_ && get_progress(stage).stage_index == 0;
+  if (!corrections_.empty() && !has_sent_guess) declare_guess_traces(stage, builder, send_guess_task_);
+  const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
+  declare_operands(stage, builder.add_task(survey_task_));
+  tree.declare_record(builder);
+  if (!corrections_.empty()) {
+    declare_receives(stage, builder.reads(get_result_block()), get_channel(stage, kGuessExchange));
+    declare_corrections(builder);
+  }
+  if (tree.is_root()) tree.declare_answer(builder.add_task(answer_survey_task_).writes(control_block_));
+
+  declare_operands(stage, builder.add_task(apply_survey_task_).writes(status_block_).writes(properties_block_));
+  declare_reply(tree, builder.writes(blocks_.direction).writes(get_result_block()));
+  declare_corrections(builder);
 }
 
 std::vector<std::span<const double>> MultigridSolve::read_guess_vectors(const PatchStage& stage,
@@ -144,23 +125,7 @@ void MultigridSolve::survey_problem(const PatchStage& stage, TaskContext& task) 
   if (!walls.empty()) survey.source_square.add_square({0, find_scale_index(sources.get_values())});
   survey.add_sources(stage, get_grid(), setup->row_sums, sources.get_values());
   if (!corrections_.empty()) survey.guess_products = compute_guess_products(stage, task, setup, sources.get_values());
-  const ArrayPacker empty_record;
-  const bool lists_members = get_status(stage).get_survey_part() == SurveyPart::kGather;
-  get_tree(stage, kSurveyRoundTrip).send_summary(task, std::move(survey), lists_members ? &empty_record : nullptr);
-}
-
-void MultigridSolve::count_member(const PatchStage& stage, TaskContext& task) const {
-  flat_tree_->count_member(stage, task, get_tree(stage));
-}
-
-/// The root leaves the Survey in the control block, until the next stage can name the receivers of its answer.
-void MultigridSolve::store_flat_tree(const PatchStage& stage, TaskContext& task) const {
-  const GatherTree tree = get_tree(stage, kSurveyRoundTrip, 0, -1);
-  flat_tree_->store_tree(stage, task, tree);
-  if (!tree.is_root()) return;
-  ArrayPacker survey;
-  tree.receive_summary<Survey>(task).pack_summary(survey);
-  store_bytes(task, control_block_, survey.get_bytes());
+  get_tree(stage, kSurveyRoundTrip).send_summary(task, survey);
 }
 
 /// The reply has the bounds, the factors of the guess's vectors and the extents of the levels, which are empty if the
@@ -168,9 +133,7 @@ void MultigridSolve::store_flat_tree(const PatchStage& stage, TaskContext& task)
 /// source follow.
 void MultigridSolve::answer_survey(const PatchStage& stage, TaskContext& task) const {
   const GatherTree tree = get_tree(stage, kSurveyRoundTrip);
-  const Survey survey = get_status(stage).get_survey_part() == SurveyPart::kReply
-                            ? Survey(ArrayUnpacker(task.read_block(control_block_)))
-                            : receive_summary<Survey>(tree, task);
+  const auto survey = tree.receive_summary<Survey>(task);
   const ProblemProperties properties(name, survey);
   const bool is_bounded = !properties.has_plane(PlaneKind::kSingular) &&
                           !(properties.has_level_faces && interpolation_ == LevelInterpolation::kLinear);
@@ -231,7 +194,6 @@ void MultigridSolve::apply_survey(const PatchStage& stage, TaskContext& task) co
   const MutableArray result = open_result(stage, task);
   const std::span<double> result_values(result.origin, grid.count_cells());
   CycleStatus status = get_status(stage);
-  status.survey_part = static_cast<std::uint64_t>(SurveyPart::kWhole);
   if (extents.empty()) {
     {
       const ScopedTrapMask trap_mask;

@@ -23,7 +23,6 @@ class RootPartition {
   [[nodiscard]] PatchId find_root(PatchId patch) const { return roots_[find_root_index(patch)]; }
   [[nodiscard]] std::size_t find_cluster_index(PatchId patch) const { return cluster_indices_[find_root_index(patch)]; }
   [[nodiscard]] const RootCluster& get_cluster(std::size_t index) const { return clusters_[index]; }
-  [[nodiscard]] std::size_t count_components() const { return components_.size(); }
   [[nodiscard]] const std::vector<std::size_t>& get_cluster_indices(std::size_t component) const {
     return components_[component];
   }

@@ -39,9 +39,6 @@ class TreeDiscovery final : public Operation {
   [[nodiscard]] TreeNeighbors get_neighbors(const PatchStage& stage, const PatchEditor& patch,
                                             bool merges_records) const;
 
-  [[nodiscard]] AxisSet get_axes() const { return axes_; }
-  /// After compile.
-  [[nodiscard]] const RootPartition& get_partition() const { return *partition_; }
   /// After compile. It is empty unless a discovery is under way.
   [[nodiscard]] BlockId get_search_block() const { return search_block_; }
 
