@@ -186,6 +186,59 @@ TEST(StageExchange, KeepsADiffusingFrontPositive) {
   }
 }
 
+TEST(StageExchange, KeepsTheSumAndTheIntegralsOfFractionsInRandomPrograms) {
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    const auto draw_flag = [&](int index) { return hash_to_unit({seed, index}) < 0.5; };
+    const int dimension_count = seed % 4 == 3 ? 3 : 2;
+    MeshOptions mesh{.root_patches = {2, 2, 2}, .patch_cells = 4, .max_level = 4 - dimension_count};
+    if (dimension_count == 2 && draw_flag(0)) add_twist_connection(mesh, 0.23);
+    SimulationBase simulation(dimension_count, mesh);
+    simulation.set_refinement_criterion(create_random_criterion(seed));
+    FieldOptions options{.halo_width = 1, .component_count = 3};
+    if (draw_flag(1)) options.prolongation = Prolongation::kConstant;
+    if (draw_flag(2)) options.is_admissible = [](std::span<const double> u) { return std::ranges::min(u) >= 0; };
+    const Field state = simulation.add_field("state", options);
+    const Field stage =
+        simulation.add_field("stage", {.halo_width = 1, .component_count = 3, .lifetime = Lifetime::kStep});
+    simulation.set_initializer([=](Region& region) {
+      region.for_each_cell([&, u = region.write(state)](const Index& cell) {
+        u(cell, 0) = 0.5 * hash_to_unit({seed, cell[0], cell[1], cell[2]});
+        u(cell, 1) = region.get_geometry().get_cell_center(cell)[1] < 0.4 ? 0.5 : 0;
+        u(cell, 2) = 1 - u(cell, 0) - u(cell, 1);
+      });
+    });
+    const auto add_stage = [&](Field input, const RungeKuttaOptions& stage_options) {
+      const auto compute_flux = [=](Region& region, int axis, const OutputView& flux) {
+        region.for_each_face(axis, [&, u = region.read(input)](const Index& face) {
+          for (const int component : {0, 1, 2}) flux(face, component) = u(shift_index(face, axis, -1), component);
+        });
+      };
+      simulation.add_flux_update("advect", state, 0.02, compute_flux, stage_options);
+    };
+    simulation.add_subcycle([&] {
+      add_stage(state, {.output = stage});
+      if (draw_flag(3)) add_stage(stage, {stage, stage, 0.25});
+      add_stage(stage, {.input = stage, .weight = draw_flag(3) ? 2.0 / 3 : 0.5});
+    });
+    const std::vector<StepSnapshot> steps = run_simulation(simulation, 6);
+    const auto integrate_first = [&](const StepSnapshot& step) {
+      double integral = 0;
+      for (const PatchSnapshot& patch : step.patches) {
+        const std::span<const double> u = patch.get_values(state);
+        const std::size_t cell_count = u.size() / 3;
+        const int refined_axis_count = mesh.connections.empty() ? dimension_count : 1;
+        for (std::size_t cell = 0; cell < cell_count; ++cell) {
+          EXPECT_NEAR(u[cell] + u[cell_count + cell] + u[2 * cell_count + cell], 1, 1e-13);
+          integral += std::ldexp(u[cell], -refined_axis_count * patch.get_location().level);
+        }
+      }
+      return integral;
+    };
+    EXPECT_NEAR(integrate_first(steps.back()), integrate_first(steps.front()), 1e-11);
+  }
+}
+
 TEST(StageExchange, ConservesAStateWithSourcesBetweenItsStages) {
   StagedProgram program(4);
   program.simulation.add_subcycle([&] {

@@ -34,6 +34,7 @@ No threshold serves both programs. Smooth components are nearly dependent in a t
 difference of them matters, and the data does not show which is the case.
 
 **Fix.** The prolongation again limits all components together. A negative pressure under default options is worse than
-the flattening, which `limits_components_separately` avoids. The survey before solves and sums is unchanged.
+the flattening, which `limits_components_separately` avoids. The survey before solves and sums is unchanged. A
+[later rule](shared-limiter-flattens-components.md#second-attempt-by-roughness) spares much smoother components.
 
 **Test.** `KeepsThePressureOfAFastFlow`.

@@ -22,4 +22,16 @@ The fourth is an implicit coupling of the levels: it repeats every kernel at a l
 with `kConstant` it is unstable from a Courant number of 0.5. Dissipation that the library adds would need the wave
 speed, which it does not know. The manual now says that a subcycled scheme needs dissipation.
 
+**A filter.** I then tried dissipation without a wave speed: after each substep, a conservative fourth difference with a
+fixed factor in the 4 cells on each side of the face. In a second model, which grows by 1.7e-3 to 4.2e-2 as built, a
+factor of 0.075 stops all growth at these Courant numbers. One cell on each side needs a larger factor. But the
+filter acts per substep, whatever dt is. The error of a wave of 48 cells after a quarter period:
+
+| Courant number | 0.5 | 0.05 | 0.005 |
+|---|---|---|---|
+| as built | 4.8e-3 | 5.0e-3 | 5.0e-3 |
+| filtered | 8.1e-3 | 3.0e-2 | 7.5e-2 |
+
+It also turns a step from 0 to 1 into one from -0.075 to 1.075. Every subcycled program would pay that, so it was not built.
+
 **Test.** `KeepsAWaveWithoutDissipationBounded` is expected to fail.

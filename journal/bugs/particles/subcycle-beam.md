@@ -7,12 +7,19 @@ That distance differs by v dt / 4 between two levels. Take a window around the f
 before the window are shifted further back than those after it, so the window lacks n v dt / 4 per step. The missing amount lies at the opposite face of the level.
 No local rule can conserve the amounts and fill that gap.
 
-| option | verdict |
-|---|---|
-| Copies of entering particles deposit in the second fine substep, as for a density in AMReX. | The field would gain what no particle has lost. |
-| The library shifts deposits along the move. | It does not know where on the move a position lies, or which particle it belongs to. |
-| Coarse patches repeat their particle kernels with the finest substep. | It would be even, at 2^levels times the work. But `get_step_fraction()` would differ between the kernels of one substep, so a kernel that takes a substep's amount from a field would silently take it several times. |
+A NumPy model in one dimension, which reproduces the tester's figures, gives the source of a uniform beam at half a coarse cell per step, and the total for a bunch that enters the
+fine level. Both should be 1.
 
-So no fix keeps the documented meaning of a substep and of `add`. These were judged on paper. The manual advises to keep such kernels outside the subcycle.
+| option | source | total | verdict |
+|---|---|---|---|
+| As built. | 0.75 to 1.125 | 1 | |
+| An entering particle is handed over at the midpoint. | 0.875 to 1.125 | 1 | It moves the gap. |
+| Copies of entering particles deposit in the second fine substep, as for a density in AMReX. | 1 | 1.0625 | The field gains what no particle has lost. |
+| Coarse deposits are shifted along the move, to the mean position of the finest substeps. | 1 | 1 | `add` does not know the particle or where on its move a position lies, and would no longer deposit at that position. |
+| Coarse patches repeat their particle kernels with the finest substep. | 1 | 1 | 2^levels times the work. `get_step_fraction()` would differ between the kernels of one substep, so a kernel that takes a substep's amount from a field would silently take it several times. |
+| The kernel deposits at the middle of its move. | 0.984 to 1.016 | 1 | Only the program can do that. |
 
-**Test.** `OfABeamAreEvenInASubcycle`, which is expected to fail.
+So no fix keeps the documented meaning of a substep and of `add`. The gap is the error of the program's own first-order quadrature, and the last row removes most of it in the library too.
+The manual now advises it.
+
+**Tests.** `OfABeamAreEvenInASubcycle` is expected to fail. `OfABeamAtTheMiddleOfTheMoveAreNearlyEvenInASubcycle` covers the advice.

@@ -11,4 +11,9 @@ inner faces, which is large until b changes little per cell.
 cell values is also a valid layered material, for which the harmonic mean is exact and documented. Programs rely on it
 to match their own fluxes. The values cannot tell the two apart, so a smooth b of this kind must be given on the faces.
 
+| mean at a face | error for b = 0.01 + x at 16, 32, 64, 128 cells | resistance of 16 layers with those values | of layers 1, 10, 100, 1000 |
+|---|---|---|---|
+| harmonic | 1.7e-2, 7.6e-3, 2.9e-3, 9.6e-4 | exact | exact |
+| harmonic, of a minmod reconstruction | below 1e-13 | 7% too low | 62% too low |
+
 **Test.** `IsOfSecondOrderIfACellFieldBNearlyVanishesAtTheWall` is expected to fail.
