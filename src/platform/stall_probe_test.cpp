@@ -13,28 +13,35 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Returns 0 once a probe has found a stall of the process.
-int wait_for_probed_stall(Duration min_duration) {
+/// Suspends this process from a child process.
+void suspend_process(Duration duration) {
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child == 0) {
+    kill(parent, SIGSTOP);
+    std::this_thread::sleep_for(duration);
+    kill(parent, SIGCONT);
+    _exit(0);
+  }
+  if (child > 0) waitpid(child, nullptr, 0);
+}
+
+/// Returns 0 once a probe has found a suspension of this process.
+int wait_for_probed_stall() {
   StallProbe probe;
   // The probe's thread may not have started before the first attempts.
   for (int attempt = 0; attempt < 20; ++attempt) {
     std::this_thread::sleep_for(50ms);
-    if (std::ranges::any_of(probe.take_stalls(), [&](Duration stall) { return stall >= min_duration; })) return 0;
-    if (raise(SIGSTOP) != 0) break;
+    if (std::ranges::any_of(probe.take_stalls(), [](Duration stall) { return stall >= 280ms; })) return 0;
+    suspend_process(300ms);
   }
   return 1;
 }
 
 TEST(StallProbeTest, FindsTheSuspensionOfAProcessWithoutWork) {
-  const pid_t child = fork();
-  ASSERT_GE(child, 0);
-  if (child == 0) _exit(wait_for_probed_stall(280ms));
-  int status = 0;
-  while (waitpid(child, &status, WUNTRACED) == child && WIFSTOPPED(status)) {
-    std::this_thread::sleep_for(300ms);
-    kill(child, SIGCONT);
-  }
-  EXPECT_EQ(status, 0);
+  // A new process, because a shell would take the suspension of its own child for that of the job.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(_exit(wait_for_probed_stall()), testing::ExitedWithCode(0), "");
 }
 
 TEST(StallProbeTest, StealTimeIsTheMeanOfTheAllowedCores) {
