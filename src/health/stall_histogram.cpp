@@ -72,8 +72,8 @@ StallHistogram StallHistory::build_histogram() const {
     const StallHistogram older = merge_rounds(round_count, rounds_.size());
     const double expected_count = older.compute_moment(0) * recent.window_seconds;
     if (expected_count >= kStallEndFactor * (recent.count_stalls() + 1)) return recent;
-    const double increase = recent.remove_longest_stall().compute_stalled_fraction() -
-                            kStallOnsetFactor * older.compute_stalled_fraction();
+    const double increase =
+        recent.remove_longest_stall().compute_stalled_fraction() - kStallOnsetFactor * older.compute_stalled_fraction();
     // The noise of `increase` falls with the square root of the window.
     const double score = increase * std::sqrt(recent.window_seconds);
     if (score <= best_score) continue;
