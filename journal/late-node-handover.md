@@ -82,8 +82,13 @@ No difference stands out from the machines' drift, so storage does not know the 
 On 499 machines, uniform Euler moved 11,139 of its 15,625 patches in 90 steps, mostly in small fragments, after a node's stall ratio had been high for 1 to 3 s. In four runs, a step took 326 ms
 after a plain survey, 337 after one that listed the tiles in vain, 355 after single moves and 365 after a new cut. That is about 4% in all, less whatever the moves gained.
 
-Three stricter rules (18a45005) were tried there: only new cuts, an imbalance that shows in two surveys, and a cut once the fragments have cost as much. Four runs of the switches, one of which had none set, took 324 to 348 ms, against
-323 and 345 for two other runs, so none was kept. 63759c9a ignores a stall ratio that lasts under 3 s, skips listings that cannot pay, and lets an epoch's first survey overlap a step. It was not timed, and is not kept either.
+Three stricter rules (18a45005) were tried there: only new cuts, an imbalance that shows in two surveys, and a cut once the fragments have cost as much. The four runs above had combinations of them, and took 324 to 348 ms, against
+346 without, and 323 without late nodes, so none was kept. 63759c9a ignores a stall ratio that lasts under 3 s, skips listings that cannot pay, and lets an epoch's first survey overlap a step. It was not timed, and is not kept either.
+
+## Memory
+
+The first version moved a late node's tiles whatever the memory budgets, as a drain does. A model tester showed 6 nodes with 24 MiB each and a budget of 27, of which 5 got 28 to 29 MiB when one
+stalled. Late and degraded nodes now stay owners if all patches would take over 85% of the other nodes' budgets (`OwnerSelectionTest.KeepsLateAndDegradedOwnersIfTheOthersLackMemory`).
 
 ## Tests
 

@@ -12,7 +12,8 @@ constexpr std::size_t kOwnersPerSpare = 25;
 /// Of a substitute's time for the tiles, over that of a healthy member with the workers of their owner.
 constexpr double kMaxSubstituteSlowdown = 1.25;
 
-/// Late members keep their tiles if all patches would take more than this share of the others' memory budgets.
+/// Late and degraded members keep their tiles if all patches would take more than this share of the others' memory
+/// budgets.
 constexpr double kMaxMemoryShare = 0.85;
 
 bool has_memory_for_all_patches(const std::vector<Rank>& ranks, const std::vector<NodeLoad>& loads) {
@@ -40,9 +41,16 @@ OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_node
                              bool may_create_spares) {
   const std::vector<Member>& members = view.get_members();
   OwnerSelection selection{list_candidates(view, late_nodes, loads)};
-  if (!late_nodes.empty() && !has_memory_for_all_patches(selection.owner_ranks, loads))
-    return select_owners(view, {}, loads, false);
   std::vector<Rank>& owners = selection.owner_ranks;
+  const bool has_excluded_members = !late_nodes.empty() || std::ranges::any_of(members, &Member::is_degraded);
+  if (has_excluded_members && !has_memory_for_all_patches(owners, loads)) {
+    for (Rank rank = 0; rank < view.get_size(); ++rank) {
+      if (!members[rank].is_draining && loads[rank].memory_budget_bytes > 0) owners.push_back(rank);
+    }
+    std::ranges::sort(owners);
+    owners.erase(std::ranges::unique(owners).begin(), owners.end());
+    return selection;
+  }
   std::vector<Rank> spares;
   std::ranges::copy_if(owners, std::back_inserter(spares), [&](Rank rank) { return loads[rank].seconds == 0; });
 

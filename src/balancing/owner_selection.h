@@ -19,7 +19,8 @@ struct OwnerSelection {
 
 /// `loads` is indexed by rank. While `late_nodes` has a member, a large view also keeps a few *spares* without tiles,
 /// as later substitutes. They are members that have none, or, if `may_create_spares` and the tiles of a late member
-/// must be divided anyway, the slowest ones. `late_nodes` is ignored if the other members lack the memory.
+/// must be divided anyway, the slowest ones. Late and degraded members stay owners if the other members lack the
+/// memory.
 [[nodiscard]] OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_nodes,
                                            const std::vector<NodeLoad>& loads, bool may_create_spares);
 

@@ -55,10 +55,12 @@ TEST_F(OwnerSelectionTest, KeepsAllOwnersIfAllAreLate) {
   EXPECT_THAT(select_with_late_ranks({0, 1, 2}).owner_ranks, ElementsAre(0, 1, 2));
 }
 
-TEST_F(OwnerSelectionTest, KeepsLateOwnersIfTheOthersLackMemory) {
+TEST_F(OwnerSelectionTest, KeepsLateAndDegradedOwnersIfTheOthersLackMemory) {
   create_members(4);
   for (NodeLoad& load : loads_) load.memory_budget_bytes = 130;
   EXPECT_THAT(select_with_late_ranks({1}).owner_ranks, ElementsAre(0, 1, 2, 3));
+  members_[1].slow_resource = Resource::kCpu;
+  EXPECT_THAT(select_with_late_ranks({}).owner_ranks, ElementsAre(0, 1, 2, 3));
 }
 
 TEST_F(OwnerSelectionTest, KeepsAFewSparesOnlyWhileAMemberIsLate) {
