@@ -108,10 +108,22 @@ void Balancer::apply_decision(const Decision& decision) {
   surveys_.close_round(round_ - 1);
   survey_ = {};
   apply_late_nodes(decision.late_nodes);
+  if (getenv("X_LINK")) open_links(decision.map);
   if (decision.survey_step != context_.sampler.get_step()) context_.sampler.begin_sampling(decision.survey_step);
   if (decision.map) table.maps.emplace(table.last_step + 1, *decision.map);
   table.last_step = decision.last_step;
   context_.set_table(std::move(table));
+}
+
+void Balancer::open_links(const std::optional<TileMap>& map) {
+  std::set<NodeId> peers;
+  for (const PatchSample& sample : map ? context_.sampler.get_samples() : std::span<const PatchSample>()) {
+    const NodeId owner = map->find_owner(context_.application, sample.id);
+    peers.insert(owner);
+    if (owner != context_.messenger.get_self()) continue;
+    for (const PatchId neighbor : sample.neighbors) peers.insert(map->find_owner(context_.application, neighbor));
+  }
+  context_.messenger.set_persistent_peers(Protocol::kMigration, {peers.begin(), peers.end()});
 }
 
 void Balancer::apply_late_nodes(std::set<NodeId> late_nodes) {

@@ -56,6 +56,8 @@ class Balancer {
 
   void send_decision(Plan plan, Step survey_step);
   void apply_decision(const Decision& decision);
+  /// To the halo peers under `map`, so that its first step does not wait for them.
+  void open_links(const std::optional<TileMap>& map);
   void apply_late_nodes(std::set<NodeId> late_nodes);
   /// On the root: passes the requested set to the planner and the following decisions.
   void adopt_late_nodes();

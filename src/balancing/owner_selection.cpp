@@ -8,7 +8,7 @@ namespace nudge {
 namespace {
 
 /// At most one in this many owners is a spare. See journal/late-node-handover.md.
-constexpr std::size_t kOwnersPerSpare = 25;
+const std::size_t kOwnersPerSpare = getenv("X_SPARE") ? atoi(getenv("X_SPARE")) : 25;
 /// Of a substitute's time for the tiles, over that of a healthy member with the workers of their owner.
 constexpr double kMaxSubstituteSlowdown = 1.25;
 
@@ -39,7 +39,7 @@ OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_node
     if (loads[rank].seconds == 0 || members[rank].is_draining || std::ranges::binary_search(owners, rank)) continue;
     const double max_time_factor = kMaxSubstituteSlowdown * members[0].worker_count / members[rank].worker_count;
     const auto spare = std::ranges::find_if(spares, [&](Rank spare_rank) {
-      return loads[spare_rank].time_factor <= max_time_factor &&
+      return !getenv("X_NOSWAP") && loads[spare_rank].time_factor <= max_time_factor &&
              loads[spare_rank].size_bytes + loads[rank].size_bytes <= loads[spare_rank].memory_budget_bytes;
     });
     divides_tiles |= spare == spares.end();
@@ -47,6 +47,7 @@ OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_node
     selection.substitutes.emplace(rank, *spare);
     spares.erase(spare);
   }
+  selection.idle_ranks = spares;
 
   // When a bound is reached, the count returns to the middle of its range, so that most changes are substitutions.
   const std::size_t max_spare_count = late_nodes.empty() ? 0 : owners.size() / kOwnersPerSpare;

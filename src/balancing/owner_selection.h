@@ -13,6 +13,8 @@ struct OwnerSelection {
   std::vector<Rank> owner_ranks;  ///< Ascending, and not empty.
   /// Each key is a late or degraded member. Its value is an owner without patches, which takes all of its tiles.
   std::map<Rank, Rank> substitutes;
+  /// The members that could own tiles, but have none and are no substitutes. The spares are among them.
+  std::vector<Rank> idle_ranks;
 };
 
 /// `loads` is indexed by rank. While `late_nodes` has a member, a large view also keeps a few *spares* without tiles,

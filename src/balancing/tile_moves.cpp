@@ -17,6 +17,8 @@ namespace {
 
 /// The sum of the tiles of a node may differ from its load by this factor.
 constexpr double kRoundingFactor = 1.001;
+/// Of the mean load: by how much an heir may be busier than the least busy node. See journal/late-node-handover.md.
+constexpr double kMaxHeirSurplusShare = 0.75;
 
 PatchId get_first_id(const TileLoad& tile) { return tile.patches.first; }
 
@@ -137,8 +139,22 @@ class TileMover {
   }
 
  private:
-  /// The least busy node that has memory for `tile`, or else the one with the most free memory.
+  /// Null unless the least busy heir with memory for `tile` is at most a little busier than any other node.
+  [[nodiscard]] NodeBalance* select_heir(const TileLoad& tile) {
+    NodeBalance* best = nullptr;
+    double best_seconds = nodes_by_load_.begin()->first + kMaxHeirSurplusShare * mean_seconds_;
+    for (const NodeId id : problem_.list_heirs ? problem_.list_heirs(tile) : std::vector<NodeId>()) {
+      NodeBalance* heir = balances_.find_node(id);
+      if (heir == nullptr || !heir->has_memory_for(tile) || heir->get_elapsed_seconds() >= best_seconds) continue;
+      best = heir;
+      best_seconds = heir->get_elapsed_seconds();
+    }
+    return best;
+  }
+
+  /// An heir, or the least busy node that has memory for `tile`, or else the one with the most free memory.
   [[nodiscard]] NodeBalance& select_destination(const TileLoad& tile) {
+    if (NodeBalance* heir = select_heir(tile)) return *heir;
     for (const auto& [elapsed_seconds, node] : nodes_by_load_) {
       if (node->has_memory_for(tile)) return *node;
     }

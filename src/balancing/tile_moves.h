@@ -1,6 +1,7 @@
 // Chooses the tiles that change owners.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <vector>
 
@@ -32,6 +33,8 @@ struct MoveProblem {
   double new_peers_seconds = 0;
   int dimension_count = 1;
   double noise_floor_seconds = 0;  ///< Some node takes this long under any placement.
+  /// Optional. The preferred destinations of a tile that must move, because they bring few new halo peers.
+  std::function<std::vector<NodeId>(const TileLoad&)> list_heirs;
 };
 
 struct MovePlan {

@@ -48,12 +48,16 @@ class TilePlanner final : public Planner {
     if (context.view->get_base_step() != Step{}) prediction_error_ = kInitialPredictionError;
   }
 
-  void set_late_nodes(const std::set<NodeId>& late_nodes) override { late_nodes_ = late_nodes; }
+  void set_late_nodes(const std::set<NodeId>& late_nodes) override {
+    late_nodes_ = late_nodes;
+    has_had_late_nodes_ |= !late_nodes.empty();
+  }
 
   Plan create_first_plan(const TileMap& map) override {
     candidate_map_.reset();
     cost_ = CostFunction(context_.platform.network.get_link_estimate(), context_.view->get_members()[0].worker_count);
-    return {.request = create_request(map, false), .overlap_step_count = map.is_compact() ? 0U : 1U};
+    return {.request = create_request(map, false),
+            .overlap_step_count = map.is_compact() && (late_nodes_.empty() || !getenv("X_GATE")) ? 0U : 1U};
   }
 
   Plan create_plan(Step step, Survey survey, const TileTable& table) override {
@@ -66,6 +70,8 @@ class TilePlanner final : public Planner {
       measure_step_time();
       observe_loads(survey, map);
       candidate_map_ = select_layout(survey, map);
+      is_candidate_new_layout_ = candidate_map_.has_value();
+      if (!candidate_map_) candidate_map_ = restore_residues(map);
       if (candidate_map_ && may_exceed_memory_budget(survey)) {
         has_requested_tiles_ = false;
         return {.request = {.cost = cost_, .overhead_factor = overhead_factor_, .candidate_map = candidate_map_},
@@ -122,6 +128,7 @@ class TilePlanner final : public Planner {
     // Only new ranges take the tiles of an active node without adding halo peers.
     OwnerSelection selection = select_owners(*context_.view, late_nodes_, survey.nodes, map.is_compact());
     substitutes_ = std::move(selection.substitutes);
+    idle_ranks_ = std::move(selection.idle_ranks);
     const std::vector<MoveProblem::Node> former_nodes = std::exchange(nodes_, {});
     for (const Rank rank : selection.owner_ranks) {
       const auto former = std::ranges::lower_bound(former_nodes, rank, {}, &MoveProblem::Node::rank);
@@ -144,6 +151,16 @@ class TilePlanner final : public Planner {
     const auto get_substitute = [&](NodeId owner) { return ids.contains(owner) ? ids.at(owner) : owner; };
     for (TileLoad& tile : survey.tiles) tile.owner = get_substitute(tile.owner);
     map.replace_owners(get_substitute);
+    return map;
+  }
+
+  /// Gives the residues of former late nodes to idle members, whole, which removes the halo peers of their division.
+  [[nodiscard]] std::optional<TileMap> restore_residues(TileMap map) const {
+    if (!has_had_late_nodes_ || is_move_required_ || idle_ranks_.empty() || getenv("X_NORESTORE")) return std::nullopt;
+    const std::vector<std::uint64_t> residues = map.list_divided_residues(context_.application);
+    if (residues.empty()) return std::nullopt;
+    for (std::size_t index = 0; index < std::min(residues.size(), idle_ranks_.size()); ++index)
+      map.assign_residue(context_.application, residues[index], context_.view->get_id(idle_ranks_[index]));
     return map;
   }
 
@@ -179,8 +196,10 @@ class TilePlanner final : public Planner {
       loaded_node_count += load.seconds > 0 ? 1 : 0;
     }
     double total_speed = 0;
+    std::vector<double> former_deviations;
     for (MoveProblem::Node& node : nodes_) {
       const NodeLoad& load = survey.nodes[node.rank];
+      former_deviations.push_back(mean_seconds_ > 0 ? node.seconds * node.time_factor / mean_seconds_ - 1 : 0);
       node.seconds = load.seconds;
       node.time_factor = estimate_time_factor(survey, node.rank);
       node.size_bytes = load.size_bytes;
@@ -194,10 +213,36 @@ class TilePlanner final : public Planner {
     max_seconds_ = get_max_seconds();
     const double compact_seconds = survey.message_seconds + survey.layouts.at(0).seconds;
     fragmentation_seconds_ = std::max(total_seconds - compact_seconds, 0.0) / total_speed;
+    if (map.is_compact()) {
+      if (!cut_peer_count_) cut_peer_count_ = survey.peer_count;
+      fragmentation_lost_seconds_ +=
+          schedule_.get_step_count() *
+          (fragmentation_seconds_ + survey.message_seconds *
+                                        std::max(1 - *cut_peer_count_ / std::max(survey.peer_count, 1.0), 0.0) /
+                                        total_speed);
+    }
+    {
+      const auto& top = *std::ranges::max_element(nodes_, {}, [](const auto& n) { return n.seconds * n.time_factor; });
+      const NodeLoad& l = survey.nodes[top.rank];
+      context_.platform.process.log(
+          LogLevel::kDebug,
+          fmt::format("survey top: rank {} seconds {:.3g} tasks {:.3g} (mean {:.3g}) slowness {:.2f} factor {:.2f}; "
+                      "peers {:.1f} message {:.3g} frag {:.3g} lost {:.3g} overhead {:.2f} owners {} elapsed {:.3g}",
+                      top.rank, l.seconds, l.finished_task_seconds, survey.task_seconds / nodes_.size(), l.time_factor,
+                      top.time_factor, survey.peer_count / nodes_.size(), survey.message_seconds / nodes_.size(),
+                      fragmentation_seconds_, fragmentation_lost_seconds_, overhead_factor_, nodes_.size(),
+                      elapsed_step_seconds_));
+    }
 
     const double step_count = std::max(schedule_.get_step_count(), schedule_.predict_mesh_lifetime());
     for (MoveProblem::Node& node : nodes_) {
-      const double deviation_seconds = std::abs(node.seconds * node.time_factor - mean_seconds_);
+      double deviation_seconds = std::abs(node.seconds * node.time_factor - mean_seconds_);
+      if (getenv("X_AGE") && map.is_compact() && schedule_.predict_mesh_lifetime() == 0) {
+        const double former = former_deviations[&node - nodes_.data()] * mean_seconds_;
+        deviation_seconds = former * (node.seconds * node.time_factor - mean_seconds_) > 0
+                                ? std::min(deviation_seconds, std::abs(former))
+                                : 0;
+      }
       if (deviation_seconds > get_tolerance() * mean_seconds_) {
         node.lost_seconds += step_count * unlendable_share_ * deviation_seconds;
         node.imbalanced_step_count += step_count;
@@ -263,6 +308,7 @@ class TilePlanner final : public Planner {
   [[nodiscard]] TileMap adopt_layout(TileMap new_map) {
     for (MoveProblem::Node& node : nodes_) node.seconds = node.lost_seconds = node.imbalanced_step_count = 0;
     max_seconds_ = 0;
+    if (!is_candidate_new_layout_) return new_map;
     schedule_.forget_gains();
     context_.platform.process.log(LogLevel::kInfo, fmt::format("after step {}, the placement changes to {}",
                                                                surveyed_step_, describe_layout(new_map)));
@@ -285,15 +331,35 @@ class TilePlanner final : public Planner {
     if (is_move_required_ && !has_measured_tasks_) {
       for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
     }
+    if (!map.is_compact() && !getenv("X_NOHEIR")) {
+      problem.list_heirs = [&](const TileLoad& tile) {
+        return map.list_adjacent_owners(context_.application, tile.patches.first);
+      };
+    }
     MovePlan moves = move_tiles(problem, map);
     double profit_seconds = estimate_profit_seconds(moves, 0);
     if (map.is_compact()) {
       // New ranges may shift most patches to the next node, but they also remove the halos that earlier moves have
       // added.
       MovePlan new_ranges = cut_nearest_ranges(std::move(problem));
-      const double seconds = estimate_profit_seconds(new_ranges, fragmentation_seconds_);
+      const double seconds = getenv("X_DEFRAG") ? estimate_profit_seconds(new_ranges, 0) +
+                                                      (has_fragments_ ? fragmentation_lost_seconds_ : 0)
+                                                : estimate_profit_seconds(new_ranges, fragmentation_seconds_);
+      context_.platform.process.log(
+          LogLevel::kDebug,
+          fmt::format("survey plans: moves gain {:.3g} cost {:.3g} profit {:.3g}; cut gain {:.3g} cost {:.3g} profit "
+                      "{:.3g}; required {}",
+                      moves.gain_seconds, moves.migration_seconds, profit_seconds, new_ranges.gain_seconds,
+                      new_ranges.migration_seconds, seconds, is_move_required_));
       if (!new_ranges.exceeds_memory_budget) {
-        if (is_move_required_ || seconds > profit_seconds) moves = std::move(new_ranges);
+        if (getenv("X_CUT")) profit_seconds = -1e9;
+        if (is_move_required_ || (seconds > profit_seconds && seconds > 0)) {
+          moves = std::move(new_ranges);
+          cut_peer_count_.reset();
+          fragmentation_lost_seconds_ = 0;
+          has_fragments_ = false;
+        } else if (profit_seconds > 0)
+          has_fragments_ = true;
         profit_seconds = std::max(profit_seconds, seconds);
       }
     }
@@ -355,6 +421,9 @@ class TilePlanner final : public Planner {
   double overhead_factor_ = 1;            ///< Likewise.
   std::set<NodeId> late_nodes_;
   std::map<Rank, Rank> substitutes_;  ///< For the surveyed step. See OwnerSelection.
+  std::vector<Rank> idle_ranks_;      ///< Likewise.
+  bool has_had_late_nodes_ = false;
+  bool is_candidate_new_layout_ = false;  ///< Otherwise `candidate_map_` is from restore_residues.
   Step surveyed_step_;
   std::optional<TimePoint> survey_time_;
   double elapsed_step_seconds_ = 0;       ///< Between the last two surveys.
@@ -364,6 +433,9 @@ class TilePlanner final : public Planner {
   double max_seconds_ = 0;            ///< Before the moves.
   double fragmentation_seconds_ = 0;  ///< The part of the mean that one range per node would save.
   double unlendable_share_ = 1;
+  std::optional<double> cut_peer_count_;
+  double fragmentation_lost_seconds_ = 0;
+  bool has_fragments_ = false;
   std::optional<double> prediction_error_;
   double unpredicted_seconds_ = 0;  ///< By how much a node's load exceeded its prediction, at most.
   bool has_measured_tasks_ = false;

@@ -50,7 +50,7 @@ void HealthMonitor::on_view(const ViewPointer& view) {
   prober_.on_view(*view);
   policy_.on_view(view);
   const TreePosition tree = find_tree_position(*view, messenger_.get_self());
-  if (view->get_members()[tree.rank].is_degraded()) set_stall_ratio(kReadmissionStallRatio);
+  if (view->get_members()[tree.rank].is_degraded() && !getenv("X_NORAMP")) set_stall_ratio(kReadmissionStallRatio);
   parent_ = tree.parent;
   sources_ = {messenger_.get_self()};
   for (const NodeId child : tree.children) {

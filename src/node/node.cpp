@@ -119,7 +119,8 @@ class Node::Components final : public ControlObserver {
              .sync = {.on_batch = [this](
                                       Step step,
                                       TimePoint send_time) { trace.add_request(RequestKind::kCopy, step, send_time); },
-                      .on_step = [this](Step step) { trace.begin_commit(step); }}},
+                      .on_step = [this](Step step) { trace.begin_commit(step); }},
+             .is_late = [this](NodeId node) { return balancer.get_late_nodes().contains(node); }},
             options.max_checkpoint_interval, options.archive_timeouts, options.recovery_timeouts)),
         trace(application, platform.clock),
         context{platform,

@@ -1,6 +1,7 @@
 #include "routing/tile_map.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <ranges>
 
@@ -65,11 +66,62 @@ std::vector<std::uint64_t> TileMap::list_initial_indices(const Application& appl
   return indices;
 }
 
+std::vector<NodeId> TileMap::list_adjacent_owners(const Application& application, PatchId patch) const {
+  constexpr int kNeighborhoodSize = 27;
+  const TilePosition grid = application.get_tile_grid();
+  const TilePosition center = application.get_tile_position(patch);
+  std::vector<NodeId> owners;
+  for (int index = 0; index < kNeighborhoodSize; ++index) {
+    const std::array offsets{index % 3 - 1, index / 3 % 3 - 1, index / 9 - 1};
+    TilePosition tile = center;
+    bool is_inside = true;
+    for (int axis = 0; axis < 3; ++axis) {
+      tile[axis] += offsets[axis] * lattice_.block_side;  // A negative coordinate wraps to a large one.
+      is_inside &= tile[axis] < grid[axis];
+    }
+    const auto zero_count = std::ranges::count(offsets, 0);
+    if (is_inside && (zero_count == 2 || (zero_count == 1 && !getenv("X_FACE"))))
+      owners.push_back(find_owner(application, application.get_tile_patches(tile).first));
+  }
+  return owners;
+}
+
+std::vector<std::uint64_t> TileMap::list_divided_residues(const Application& application) const {
+  constexpr std::size_t kMaxSampleCount = 16;
+  std::vector<std::uint64_t> residues;
+  for (std::uint64_t residue = 0; boundaries_.size() > 1 && residue < lattice_owners_.size(); ++residue) {
+    const std::vector<TilePosition> tiles = lattice_.list_tiles(application.get_tile_grid(), residue);
+    const std::size_t sample_count = std::min(tiles.size(), kMaxSampleCount);
+    std::size_t assigned_count = 0;
+    for (std::size_t index = 0; index < sample_count; ++index) {
+      const PatchId patch = application.get_tile_patches(tiles[index * tiles.size() / sample_count]).first;
+      assigned_count += find_range(patch).owner == NodeId{} ? 0 : 1;
+    }
+    if (2 * assigned_count > sample_count) residues.push_back(residue);
+  }
+  return residues;
+}
+
+void TileMap::assign_residue(const Application& application, std::uint64_t residue, NodeId owner) {
+  lattice_owners_.at(residue) = owner;
+  std::vector<TileAssignment> assignments;
+  for (const TilePosition& tile : lattice_.list_tiles(application.get_tile_grid(), residue)) {
+    if (const PatchRange range = application.get_tile_patches(tile); range.first <= range.last)
+      assignments.push_back({range, NodeId{}});
+  }
+  set_boundaries(assignments);
+}
+
 void TileMap::assign_ranges(const std::vector<TileAssignment>& assignments) {
+  NUDGE_CHECK(std::ranges::count(assignments, NodeId{}, &TileAssignment::owner) == 0);
+  set_boundaries(assignments);
+}
+
+void TileMap::set_boundaries(const std::vector<TileAssignment>& assignments) {
   std::map<PatchId, NodeId> owners;
   for (const Boundary& boundary : boundaries_) owners.emplace_hint(owners.end(), boundary.first, boundary.owner);
   for (const auto& [range, owner] : assignments) {
-    NUDGE_CHECK(range.first <= range.last && owner != NodeId{});
+    NUDGE_CHECK(range.first <= range.last);
     if (range.last != kAllPatches.last)
       owners.emplace(range.last + 1, std::prev(owners.upper_bound(range.last))->second);
     owners.erase(owners.upper_bound(range.first), owners.upper_bound(range.last));

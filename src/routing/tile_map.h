@@ -35,6 +35,13 @@ class TileMap {
   /// The ascending indices of the initial patches of `owner`.
   [[nodiscard]] std::vector<std::uint64_t> list_initial_indices(const Application& application, NodeId owner) const;
 
+  /// The owners of the lattice's blocks that share a face or an edge with that of `patch`. May repeat an owner.
+  [[nodiscard]] std::vector<NodeId> list_adjacent_owners(const Application& application, PatchId patch) const;
+  /// The residues of the lattice of which most tiles are in assigned ranges.
+  [[nodiscard]] std::vector<std::uint64_t> list_divided_residues(const Application& application) const;
+
+  /// Gives all tiles of the residue to `owner`, and removes their ranges.
+  void assign_residue(const Application& application, std::uint64_t residue, NodeId owner);
   /// Where assignments overlap, the later one holds.
   void assign_ranges(const std::vector<TileAssignment>& assignments);
   /// Replaces every owner by `get_substitute(owner)`.
@@ -55,6 +62,8 @@ class TileMap {
   };
 
   [[nodiscard]] TileAssignment find_range(PatchId patch) const;
+  /// As assign_ranges, but an owner may be zero.
+  void set_boundaries(const std::vector<TileAssignment>& assignments);
 
   Lattice lattice_;
   std::vector<NodeId> lattice_owners_;

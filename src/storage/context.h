@@ -18,6 +18,7 @@ struct StorageContext {
   WaitObserver* wait_observer = nullptr;
   std::function<BlockLayout(BlockId)> get_block_layout;
   SyncCallbacks sync_callbacks;
+  std::function<bool(NodeId)> is_late = [](NodeId) { return false; };
   ViewPointer view;  ///< Null before the first view.
   TreePosition tree;
   Step committed_step;

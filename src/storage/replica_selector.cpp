@@ -56,6 +56,12 @@ void ReplicaSelector::on_view() {
 
 void ReplicaSelector::on_commit() {
   retry_count_ = 0;
+  if (getenv("X_COPY") && ring_) {
+    std::vector<Rank> ranks;
+    for (Rank rank = 0; rank < context_.view->get_size(); ++rank)
+      if (context_.is_late(context_.view->get_id(rank))) ranks.push_back(rank);
+    if (std::exchange(late_ranks_, ranks) != ranks) rebalance_partners();
+  }
   if (!rebalancing_timer_.is_pending() && get_placement_seed(context_.control.get_variables()) != ring_seed_) {
     schedule_rebalancing({});
   }
@@ -75,6 +81,17 @@ void ReplicaSelector::rebalance_partners() {
 PlacementRequest ReplicaSelector::create_request(const ReplicaNodes& current_replicas) const {
   const Rank self = context_.tree.rank;
   PlacementRequest request{{self}, ring_->find_position(self), [this](Rank rank) { return get_suitability(rank); }};
+  if (getenv("X_COPY") && *getenv("X_COPY") == 'm') {
+    for (const Rank rank : late_ranks_) {
+      if (rank >= context_.view->get_size()) continue;
+      const std::size_t size = context_.view->get_size();
+      const std::size_t distance = (request.tie_break_index + size - ring_->find_position(rank)) % size;
+      if (distance == 1 || distance == 2) {
+        request.first_choices.push_back(rank);
+        break;
+      }
+    }
+  }
   std::ranges::copy(list_member_ranks(*context_.view, current_replicas), std::back_inserter(request.first_choices));
   std::ranges::copy(ring_->list_triple(self), std::back_inserter(request.first_choices));
   return request;
@@ -133,7 +150,9 @@ Suitability ReplicaSelector::get_suitability(Rank rank) const {
   if (member.is_draining) return Suitability::kDraining;
   const auto slow = slow_until_.find(member.id);
   const bool is_slow = slow != slow_until_.end() && slow->second >= context_.platform.clock.get_time();
-  return is_slow || member.is_degraded() ? Suitability::kSlow : Suitability::kPreferred;
+  const bool is_late =
+      getenv("X_COPY") && *getenv("X_COPY") == 'n' && rank != context_.tree.rank && context_.is_late(member.id);
+  return is_slow || is_late || member.is_degraded() ? Suitability::kSlow : Suitability::kPreferred;
 }
 
 bool ReplicaSelector::has_replacement(const ReplicaNodes& replicas, const std::vector<NodeId>& suspects,

@@ -57,6 +57,7 @@ class ReplicaSelector {
   std::uint64_t ring_seed_ = 0;
   std::unique_ptr<PlacementRing> ring_;  ///< Null before the first view.
   ReplicaNodes selected_replicas_{};
+  std::vector<Rank> late_ranks_;
   std::map<NodeId, std::string> disk_errors_;
   std::map<NodeId, TimePoint> slow_until_;
   std::uint64_t probe_size_bytes_ = 0;

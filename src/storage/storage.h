@@ -107,6 +107,7 @@ struct StorageCallbacks {
   /// Without `is_stored` the records wait for Storage::release_recomputed_step, and another call follows.
   std::function<void(CommitRecord, bool is_stored)> on_recomputed_step;
   SyncCallbacks sync;
+  std::function<bool(NodeId)> is_late = [](NodeId) { return false; };  ///< See Balancer::get_late_nodes.
 };
 
 /// Proposes a step's commit from the tree root once its records, with complete tokens, are synced on 3 members.
