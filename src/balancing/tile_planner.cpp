@@ -56,7 +56,8 @@ class TilePlanner final : public Planner {
   Plan create_first_plan(const TileMap& map) override {
     candidate_map_.reset();
     cost_ = CostFunction(context_.platform.network.get_link_estimate(), context_.view->get_members()[0].worker_count);
-    return {.request = create_request(map, false), .overlap_step_count = map.is_compact() ? 0U : 1U};
+    return {.request = create_request(map, false),
+            .overlap_step_count = map.is_compact() && (late_nodes_.empty() || !getenv("X_GATE")) ? 0U : 1U};
   }
 
   Plan create_plan(Step step, Survey survey, const TileTable& table) override {
@@ -70,6 +71,20 @@ class TilePlanner final : public Planner {
       observe_loads(survey, map);
       candidate_map_ = select_layout(survey, map);
       is_candidate_new_layout_ = candidate_map_.has_value();
+      if (getenv("X_RELAY") && !candidate_map_ && !map.is_compact() && has_had_late_nodes_) {
+        const int k = atoi(getenv("X_RELAY"));
+        int divided = static_cast<int>(map.list_divided_residues(context_.application).size());
+        for (const NodeLoad& l : survey.nodes)
+          divided += l.seconds > 0 && std::ranges::count(nodes_, l.rank, &MoveProblem::Node::rank) == 0;
+        if (is_move_required_ && 100 * divided > k * static_cast<int>(nodes_.size())) {
+          std::vector<NodeId> shares;
+          for (const auto& node : nodes_) shares.push_back(node.id);
+          candidate_map_ =
+              TileMap(choose_lattice(context_.application.get_tile_grid(), shares.size(), map.get_lattice().block_side),
+                      shares);
+          is_candidate_new_layout_ = true;
+        }
+      }
       if (!candidate_map_) candidate_map_ = restore_residues(map);
       if (candidate_map_ && may_exceed_memory_budget(survey)) {
         has_requested_tiles_ = false;
@@ -125,7 +140,8 @@ class TilePlanner final : public Planner {
   /// An owner that stays one keeps the history of its imbalance.
   void update_owners(const Survey& survey, const TileMap& map) {
     // Only new ranges take the tiles of an active node without adding halo peers.
-    OwnerSelection selection = select_owners(*context_.view, late_nodes_, survey.nodes, map.is_compact());
+    OwnerSelection selection = select_owners(*context_.view, late_nodes_, survey.nodes,
+                                             map.is_compact() || (getenv("X_RELAY") && *getenv("X_RELAY") == '0'));
     substitutes_ = std::move(selection.substitutes);
     idle_ranks_ = std::move(selection.idle_ranks);
     const std::vector<MoveProblem::Node> former_nodes = std::exchange(nodes_, {});
@@ -155,7 +171,7 @@ class TilePlanner final : public Planner {
 
   /// Gives the residues of former late nodes to idle members, whole, which removes the halo peers of their division.
   [[nodiscard]] std::optional<TileMap> restore_residues(TileMap map) const {
-    if (!has_had_late_nodes_ || is_move_required_ || idle_ranks_.empty()) return std::nullopt;
+    if (!has_had_late_nodes_ || is_move_required_ || idle_ranks_.empty() || getenv("X_NORESTORE")) return std::nullopt;
     const std::vector<std::uint64_t> residues = map.list_divided_residues(context_.application);
     if (residues.empty()) return std::nullopt;
     for (std::size_t index = 0; index < std::min(residues.size(), idle_ranks_.size()); ++index)
@@ -302,7 +318,7 @@ class TilePlanner final : public Planner {
     if (is_move_required_ && !has_measured_tasks_) {
       for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
     }
-    if (!map.is_compact()) {
+    if (!map.is_compact() && !getenv("X_NOHEIR")) {
       problem.list_heirs = [&](const TileLoad& tile) {
         return map.list_adjacent_owners(context_.application, tile.patches.first);
       };
