@@ -56,7 +56,8 @@ class TilePlanner final : public Planner {
   Plan create_first_plan(const TileMap& map) override {
     candidate_map_.reset();
     cost_ = CostFunction(context_.platform.network.get_link_estimate(), context_.view->get_members()[0].worker_count);
-    return {.request = create_request(map, false), .overlap_step_count = map.is_compact() ? 0U : 1U};
+    return {.request = create_request(map, false),
+            .overlap_step_count = map.is_compact() && (late_nodes_.empty() || !getenv("X_GATE")) ? 0U : 1U};
   }
 
   Plan create_plan(Step step, Survey survey, const TileTable& table) override {
@@ -67,6 +68,7 @@ class TilePlanner final : public Planner {
     if (is_new_step) {
       schedule_.add_survey(step, survey.spawn_steps);
       measure_step_time();
+      context_.platform.process.log(LogLevel::kDebug, "survey top");
       observe_loads(survey, map);
       candidate_map_ = select_layout(survey, map);
       is_candidate_new_layout_ = candidate_map_.has_value();
@@ -80,7 +82,8 @@ class TilePlanner final : public Planner {
     std::optional<TileMap> candidate_map = std::exchange(candidate_map_, std::nullopt);
     if (candidate_map && fits_memory_budgets(survey)) plan.map = adopt_layout(std::move(*candidate_map));
     if (!plan.map &&
-        (is_move_required_ || get_max_lost_seconds() > std::max(estimate_survey_seconds(true), retry_lost_seconds_))) {
+        (is_move_required_ ||
+         (get_max_lost_seconds() > std::max(estimate_survey_seconds(true), retry_lost_seconds_) && may_moves_pay()))) {
       if (!std::exchange(has_requested_tiles_, true)) {
         // A new cut needs all tiles of a compact map.
         return {.request = {cost_, overhead_factor_, get_max_tile_seconds(map),
@@ -155,7 +158,7 @@ class TilePlanner final : public Planner {
 
   /// Gives the residues of former late nodes to idle members, whole, which removes the halo peers of their division.
   [[nodiscard]] std::optional<TileMap> restore_residues(TileMap map) const {
-    if (!has_had_late_nodes_ || is_move_required_ || idle_ranks_.empty()) return std::nullopt;
+    if (!has_had_late_nodes_ || is_move_required_ || idle_ranks_.empty() || getenv("X_NORESTORE")) return std::nullopt;
     const std::vector<std::uint64_t> residues = map.list_divided_residues(context_.application);
     if (residues.empty()) return std::nullopt;
     for (std::size_t index = 0; index < std::min(residues.size(), idle_ranks_.size()); ++index)
@@ -302,18 +305,25 @@ class TilePlanner final : public Planner {
     if (is_move_required_ && !has_measured_tasks_) {
       for (MoveProblem::Node& node : problem.nodes) node.lost_seconds = node.imbalanced_step_count = kUnlimited;
     }
-    if (!map.is_compact()) {
+    if (!map.is_compact() && !getenv("X_NOHEIR")) {
       problem.list_heirs = [&](const TileLoad& tile) {
         return map.list_adjacent_owners(context_.application, tile.patches.first);
       };
     }
     MovePlan moves = move_tiles(problem, map);
     double profit_seconds = estimate_profit_seconds(moves, 0);
+    if (!is_move_required_ && moves.gain_seconds > 0) planned_migration_seconds_ = moves.migration_seconds;
     if (map.is_compact()) {
       // New ranges may shift most patches to the next node, but they also remove the halos that earlier moves have
       // added.
       MovePlan new_ranges = cut_nearest_ranges(std::move(problem));
       const double seconds = estimate_profit_seconds(new_ranges, fragmentation_seconds_);
+      context_.platform.process.log(
+          LogLevel::kDebug,
+          fmt::format("survey plans: moves gain {:.3g} cost {:.3g} profit {:.3g}; cut gain {:.3g} cost {:.3g} profit "
+                      "{:.3g}; required {}",
+                      moves.gain_seconds, moves.migration_seconds, profit_seconds, new_ranges.gain_seconds,
+                      new_ranges.migration_seconds, seconds, is_move_required_));
       if (!new_ranges.exceeds_memory_budget) {
         if (is_move_required_ || seconds > profit_seconds) moves = std::move(new_ranges);
         profit_seconds = std::max(profit_seconds, seconds);
@@ -331,6 +341,14 @@ class TilePlanner final : public Planner {
       node.lost_seconds = node.imbalanced_step_count = 0;
     }
     return std::move(moves.map);
+  }
+
+  /// False if even a perfect balance would not repay moves that cost as much as the last ones that were planned.
+  [[nodiscard]] bool may_moves_pay() const {
+    if (!getenv("X_PRE") || std::ranges::count(nodes_, 0, &MoveProblem::Node::seconds) > 0) return true;
+    const MovePlan best{.gain_seconds = max_seconds_ - mean_seconds_ * (1 + kNoiseFloorShare * get_tolerance()),
+                        .migration_seconds = planned_migration_seconds_};
+    return estimate_profit_seconds(best, fragmentation_seconds_) > estimate_survey_seconds(true);
   }
 
   /// What `moves` would have saved since the imbalance began, or can save in the rest of the run, less their cost.
@@ -389,6 +407,7 @@ class TilePlanner final : public Planner {
   double max_seconds_ = 0;            ///< Before the moves.
   double fragmentation_seconds_ = 0;  ///< The part of the mean that one range per node would save.
   double unlendable_share_ = 1;
+  double planned_migration_seconds_ = 0;
   std::optional<double> prediction_error_;
   double unpredicted_seconds_ = 0;  ///< By how much a node's load exceeded its prediction, at most.
   bool has_measured_tasks_ = false;

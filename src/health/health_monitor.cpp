@@ -72,8 +72,11 @@ void HealthMonitor::take_sample() {
   const std::optional<double> probed_stall_ratio = prober_.get_preemption_ratio();
   const WaitSample sample = meter_.take_sample(callbacks_.get_counters(), probed_stall_ratio);
   if (!probed_stall_ratio) {
-    set_stall_ratio(
-        std::lerp(stall_ratio_, std::min(meter_.get_stall_ratio(), kReadmissionStallRatio), kStallRatioWeight));
+    std::ranges::rotate(recent_stall_ratios_, recent_stall_ratios_.begin() + 1);
+    recent_stall_ratios_.back() = std::min(meter_.get_stall_ratio(), kReadmissionStallRatio);
+    set_stall_ratio(std::lerp(stall_ratio_,
+                              getenv("X_MIN") ? std::ranges::min(recent_stall_ratios_) : recent_stall_ratios_.back(),
+                              kStallRatioWeight));
   }
   if (meter_.is_disk_wait_stale() && sample.disk.time_fraction > kProbedDiskFraction) prober_.probe_disk();
   add_samples(sample.node, {sample});

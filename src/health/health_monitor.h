@@ -37,6 +37,7 @@ class HealthMonitor final : public WaitObserver {
   WaitMeter meter_;
   NodeProber prober_;
   ExclusionPolicy policy_;
+  std::array<double, 3> recent_stall_ratios_{};
   double stall_ratio_ = 0;  ///< A moving average.
   TimePoint epoch_start_time_;
   Timer sample_timer_;
