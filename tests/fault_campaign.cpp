@@ -49,7 +49,7 @@ int run_seed(const CampaignOptions& options, std::uint64_t seed) {
                            : options.has_marked_steps ? generate_marked_steps_scenario(seed)
                            : options.has_kept_steps   ? generate_kept_steps_scenario(seed)
                            : options.is_unattended    ? generate_unattended_scenario(seed)
- : options.has_late_nodes ? generate_late_nodes_scenario(seed)
+                           : options.has_late_nodes   ? generate_late_nodes_scenario(seed)
                                                       : generate_fault_scenario(seed);
   scenario.simulation.cluster.machine.has_archive |= options.has_archive;
   scenario.simulation.cluster.nodes_per_rack = options.nodes_per_rack;
