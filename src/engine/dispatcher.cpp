@@ -5,7 +5,6 @@
 
 #include "graph/application_call.h"
 #include "platform/node_lock_check.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -38,7 +37,6 @@ Dispatcher::Dispatcher(const EngineContext& context, Engine& engine)
   for (std::size_t index = 0; index < context.platform.executor.get_worker_count(); ++index)
     workers_.emplace_back(context.application, core_.get_workers().get_worker(index),
                           context.platform.clock.get_time());
-  evt_peek = [this] { return core_.get_queues().find_queue(0, ~0U).has_value(); };
   context.platform.executor.set_job_source(*this);
 }
 

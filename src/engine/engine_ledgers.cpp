@@ -3,7 +3,6 @@
 
 #include "engine/engine.h"
 #include "platform/node_lock_check.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -95,12 +94,6 @@ void Engine::wake_workers(WorkerState& worker, std::size_t own_job_count) {
   const std::size_t idle_count = core_.get_idle_worker_count();
   if (idle_count == 0) return;
   const std::size_t queued_count = core_.count_queued_jobs();
-  if (const std::size_t per = xflags() & 128 ? 8 : 0) {
-    const std::size_t awake = context_.platform.executor.get_worker_count() - idle_count;
-    if (queued_count <= awake * per) return;
-    if (queued_count > 0) context_.platform.executor.wake_worker();
-    return;
-  }
   for (auto count = std::min({new_job_count, idle_count, queued_count - std::min(queued_count, own_job_count)});
        count > 0; --count)
     context_.platform.executor.wake_worker();
@@ -108,15 +101,13 @@ void Engine::wake_workers(WorkerState& worker, std::size_t own_job_count) {
 
 void Engine::flush_messages(WorkerState& worker, bool is_packing) {
   check_node_lock();
-  const bool has_idle_worker = core_.get_idle_worker_count() > (xflags() & 4 ? 7 : 0);
+  const bool has_idle_worker = core_.get_idle_worker_count() > 0;
   router_.set_idle(has_idle_worker);
   router_.set_open_reduction(reducer_.has_open_contributions());
   router_.begin_stage(core_.get_newest_stage());
-  if (XENV("X_EAGER", 0) && has_idle_worker) is_packing = false;
   worker.owes_flush = is_packing;
   if (is_packing) return;
   // In a replay, the node's own patches wait in its newest step, and only the inherited ones run.
-  if ((xflags() & 8) && core_.get_idle_worker_count() < context_.platform.executor.get_worker_count()) { const auto now = context_.platform.clock.get_time(); static TimePoint last; if (now - last < std::chrono::milliseconds(2)) return; last = now; }
   const std::size_t visit_count = has_unflushed_replay_
                                       ? get_table().get_counts().count_live_before(core_.get_newest_stage().step)
                                       : get_table().get_live().size();

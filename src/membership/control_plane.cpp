@@ -201,7 +201,6 @@ class ReplicatedControlPlane final : public ControlPlane {
     return true;
   }
   void request_slow_resources(Epoch epoch, const std::map<NodeId, Resource>& resources) override {
-    if (getenv("X_NOEXCL")) return;
     requests_.submit_command("slow_resources", SetSlowResources{epoch, resources});
   }
   void set_variable(const std::string& key, const std::string& value, Epoch epoch) override {

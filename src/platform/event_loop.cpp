@@ -7,16 +7,11 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <atomic>
-#include <poll.h>
-#include <sys/eventfd.h>
-#include <filesystem>
-#include <set>
 #include <map>
 #include <thread>
 #include <utility>
 
 #include "platform/cpu_clock.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -36,58 +31,11 @@ class EventLoop::Implementation final : private Waker {
     // Callbacks may have been scheduled before run(), without the lock. Its release delivers their wake-up.
     lock_.lock();
     lock_.unlock();
-    if (getenv("X_SLICES")) {
-      ready_ = true;
-      while (!is_stopped_) {
-        if (!(xflags() & 3)) {
-          const std::lock_guard guard(token_);
-          signalled_ = false;
-          while (!is_stopped_ && !(xflags() & 3)) { if (!is_core_unused_ || !poll_for_events()) io_context_.run_one(); }
-          signalled_ = true;
-          serve();
-        }
-        signalled_ = true;
-        pollfd fds[2] = {{epoll_fd_, POLLIN, 0}, {event_fd_, POLLIN, 0}};
-        ::poll(fds, 2, 20);
-        const std::lock_guard guard(token_);
-        serve();
-      }
-      const std::lock_guard guard(token_);
-      ready_ = false;
-      return;
-    }
     if (!is_stopped_ && !is_core_unused_) io_context_.run();
     while (!is_stopped_) {
       if (!poll_for_events()) io_context_.run_one();
     }
   }
-
-  static std::set<int> epolls() {
-    std::set<int> r; std::error_code e;
-    for (auto& p : std::filesystem::directory_iterator("/proc/self/fd"))
-      if (std::filesystem::read_symlink(p, e).string() == "anon_inode:[eventpoll]") r.insert(std::stoi(p.path().filename()));
-    return r;
-  }
-  void serve() {
-    eventfd_t v;
-    in_loop_ = true;
-    eventfd_read(event_fd_, &v);
-    io_context_.poll();
-    in_loop_ = false;
-  }
-  void signal() { if (signalled_ && !in_loop_) eventfd_write(event_fd_, 1); }
-  bool help() {
-    pollfd fds[2] = {{epoll_fd_, POLLIN, 0}, {event_fd_, POLLIN, 0}};
-    if (::poll(fds, 2, 0) <= 0 || !token_.try_lock()) return false;
-    if (ready_ && !is_stopped_) serve();
-    token_.unlock();
-    return true;
-  }
-  static inline thread_local bool in_loop_ = false;
-  std::mutex token_;
-  std::atomic<bool> ready_ = false, signalled_ = false;
-  std::set<int> before_ = epolls();
-  int event_fd_ = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
 
   void stop() {
     is_stopped_ = true;
@@ -99,7 +47,6 @@ class EventLoop::Implementation final : private Waker {
       const std::lock_guard guard(lock_);
       if (!is_stopped_) callback();
     });
-    signal();
   }
 
   TimerId start_timer(Duration delay, std::function<void()> callback) {
@@ -131,18 +78,12 @@ class EventLoop::Implementation final : private Waker {
 
   void wake() override {
     asio::post(io_context_, [this] { run_turn(); });
-    if ((xflags() & 1) && evt_is_worker && !in_loop_ && token_.try_lock()) {
-      if (ready_ && !is_stopped_) { in_loop_ = true; io_context_.poll(); in_loop_ = false; }
-      token_.unlock();
-      return;
-    }
-    signal();
   }
 
   /// Returns true if a handler has run.
   bool poll_for_events() {
     const TimePoint start_time = std::chrono::steady_clock::now();
-    if ((xflags() & (16 + 1024)) || start_time < polling_resume_time_) return false;
+    if (start_time < polling_resume_time_) return false;
     if (const std::lock_guard guard(lock_); !is_core_unused_()) return false;
     Duration previous_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
     for (TimePoint now = start_time; io_context_.poll_one() == 0;) {
@@ -193,7 +134,6 @@ class EventLoop::Implementation final : private Waker {
 
   asio::io_context io_context_{1};
   asio::steady_timer system_timer_{io_context_};
-  int epoll_fd_ = [this] { for (int f : epolls()) if (!before_.contains(f)) return f; return -1; }();
   std::function<void()> turn_handler_;
   std::function<bool()> is_core_unused_;
   std::atomic<Duration::rep> polling_ticks_ = 0;
@@ -212,8 +152,6 @@ EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
 EventLoop::~EventLoop() = default;
 
 void EventLoop::run() { implementation_->run(); }
-bool help_loop(EventLoop& l) { return l.help(); }
-bool EventLoop::help() { return implementation_->help(); }
 void EventLoop::stop() { implementation_->stop(); }
 bool EventLoop::is_stopped() const { return implementation_->is_stopped_; }
 void EventLoop::post(std::function<void()> callback) { implementation_->post(std::move(callback)); }

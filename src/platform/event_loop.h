@@ -23,7 +23,6 @@ class EventLoop final : public Clock {
   void run();
   /// Thread-safe. No callback starts after this call, and run() returns.
   void stop();
-  bool help();
   [[nodiscard]] bool is_stopped() const;
   /// Thread-safe, with or without the node lock. Runs `callback` on the loop under the node lock, in call order.
   /// After stop() the callback is destroyed with the loop and never runs.

@@ -3,17 +3,14 @@
 #include <absl/container/inlined_vector.h>
 
 #include "platform/node_lock_check.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
 
 std::atomic<bool> has_taken_node_lock = false;
-thread_local std::int64_t evt_lock_time;
 thread_local int held_node_lock_count = 0;
 
 void count_held_node_locks([[maybe_unused]] int change) {
-  if (evt_on) { const auto n = evt_now(); if (change > 0) evt_lock_time = n; else if (evt_lock_time && n - evt_lock_time > 200000) evt('H', (n - evt_lock_time) / 1000); }
 #ifdef __SANITIZE_THREAD__
   has_taken_node_lock.store(true, std::memory_order_relaxed);
   held_node_lock_count += change;
@@ -37,9 +34,7 @@ bool NodeLock::try_lock_polling(Duration max_time) {
 
 void NodeLock::lock() {
   if (try_lock_polling(max_spin_time_)) return;
-  const auto t0 = evt_now();
   mutex_.lock();
-  evt('L', (evt_now() - t0) / 1000);
   holder_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   count_held_node_locks(1);
 }

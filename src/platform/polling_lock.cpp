@@ -3,7 +3,6 @@
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -16,7 +15,6 @@ thread_local std::chrono::nanoseconds max_polling_time = std::chrono::microsecon
 void PollingLock::set_thread_polling_time(std::chrono::nanoseconds duration) { max_polling_time = duration; }
 
 void PollingLock::wait_for_lock() {
-  struct X { std::int64_t t = evt_now(); ~X() { if (evt_now() - t > 200000) evt('P', (evt_now() - t) / 1000); } } x;
   const auto deadline = std::chrono::steady_clock::now() + max_polling_time;
   do {
     if (state_.load(std::memory_order_relaxed) == kFree && try_lock()) return;

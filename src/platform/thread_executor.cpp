@@ -13,7 +13,6 @@
 #include "platform/cpu_clock.h"
 #include "platform/crash_reporter.h"
 #include "platform/process_tuning.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -70,13 +69,12 @@ struct alignas(2 * kCacheLineBytes) ThreadExecutor::Worker final : Waker {
 
   void wake() override { sem_post(&semaphore); }
   /// Returns the CPU time that it took.
-  Duration poll_for_wake_up(absl::FunctionRef<void()> help) {
+  Duration poll_for_wake_up() {
     const Duration start_cpu_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
-    const TimePoint deadline = std::chrono::steady_clock::now() + std::chrono::microseconds(xflags() & (16 + 2048) ? 0 : xflags() & 512 ? (index < 2 ? 30000 : 0) : 2000);
+    const TimePoint deadline = std::chrono::steady_clock::now() + kMaxJobPollingTime;
     is_polling.store(true, std::memory_order_relaxed);
     for (int wake_up_count = 0; wake_up_count == 0 && std::chrono::steady_clock::now() < deadline;) {
-      if (XENV("X_YIELD", 1)) std::this_thread::yield();
-      help();
+      std::this_thread::yield();
       sem_getvalue(&semaphore, &wake_up_count);
     }
     is_polling.store(false, std::memory_order_relaxed);
@@ -112,16 +110,11 @@ void ThreadExecutor::wake_worker() {
   if (sleeping_count_ == 0) return;
   std::unique_lock guard(sleep_lock_);
   if (sleeping_workers_.empty()) return;
-  if (xflags() & 3) {
-    auto it = std::ranges::find(sleeping_workers_, evt_is_worker);
-    if (it != sleeping_workers_.end()) std::rotate(it, it + 1, sleeping_workers_.end());
-  }
   Worker& worker = *sleeping_workers_.back();
   sleeping_workers_.pop_back();
   --sleeping_count_;
   worker.is_sleeping = false;
   guard.unlock();
-  evt('K', worker.index, worker.is_polling.load());
   NodeLock& lock = loop_.get_lock();
   // A worker that polls needs no system call, and can start while the lock is held.
   const bool must_wait = lock.is_held_by_this_thread() && !worker.is_polling.load(std::memory_order_relaxed);
@@ -189,7 +182,6 @@ void ThreadExecutor::run_with_loop() {
     worker->thread_end = body.get_future();
     worker->thread = std::thread(std::move(body));
   }
-  evt_start();
   loop_.run();
 }
 
@@ -207,28 +199,19 @@ void ThreadExecutor::stop_workers() {
 
 void ThreadExecutor::run_worker(Worker& worker) {
   pthread_setname_np(pthread_self(), kWorkerThreadName);
-  if (!processors_.empty() && XENV("X_PIN", 1)) pin_thread(processors_.at(worker.index));
+  if (!processors_.empty()) pin_thread(processors_.at(worker.index));
   if (processors_.size() > 1) PollingLock::set_thread_polling_time(kMaxSafePointPollingTime);
-  if (XENV("X_NICE", 1)) lower_thread_priority();
+  lower_thread_priority();
   if (workers_.size() <= kMaxWorkersWithOwnArenas) request_huge_pages();
-  evt_is_worker = &worker;
   BufferCache buffer_cache(0);
   try {
     worker.call_slot = &CallSlot::get_for_this_thread();
     while (!loop_.is_stopped()) {
-      static thread_local bool is_free = false;
-      if (is_free != ((xflags() & 256) != 0 && evt_stolen)) { is_free = !is_free; cpu_set_t s; sched_getaffinity(getpid(), sizeof s, &s); if (is_free) sched_setaffinity(0, sizeof s, &s); else pin_thread(processors_.at(worker.index)); }
-      PollingLock::set_thread_polling_time(std::chrono::microseconds((xflags() & 16384) && evt_stolen ? 20 : 300));
       worker.sleep();
-      evt('k', worker.index);
       monitor_.record_wake_up(worker.index);
       run_jobs(worker, buffer_cache);
-      evt('z', worker.index);
       monitor_.record_sleep(worker.index);
-      if ((xflags() & 8192) || ((xflags() & 32768) && !evt_high) || may_poll()) loop_.add_polling_time(worker.poll_for_wake_up([&] {
-        if ((xflags() & 2) && worker.is_sleeping) loop_.help();
-        if ((xflags() & 2) && worker.is_sleeping && evt_peek() && cancel_sleep(worker)) { evt('K', worker.index, 1); worker.wake(); }
-      }));
+      if (may_poll()) loop_.add_polling_time(worker.poll_for_wake_up());
     }
   } catch (...) {
     loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
@@ -254,9 +237,7 @@ void ThreadExecutor::run_jobs(Worker& worker, BufferCache& buffer_cache) {
     // Outside a job the worker holds locks, so it must not block there.
     CallSlot& slot = *worker.call_slot.load(std::memory_order_relaxed);
     slot.set_listener(call_listener_.load(std::memory_order_acquire));
-    evt('J');
     cpu_time = run_parts(*job, worker.progress_count, cpu_clock);
-    evt('j');
     slot.set_listener(nullptr);
   }
 }
@@ -264,7 +245,7 @@ void ThreadExecutor::run_jobs(Worker& worker, BufferCache& buffer_cache) {
 Job* ThreadExecutor::wait_for_lock_or_job(Worker& worker) {
   NodeLock& lock = loop_.get_lock();
   if (workers_.size() > 1) {
-    const TimePoint deadline = loop_.get_time() + (processors_.empty() || ((xflags() & 16384) && evt_stolen) ? Duration{} : kMaxPinnedLockPollingTime);
+    const TimePoint deadline = loop_.get_time() + (processors_.empty() ? Duration{} : kMaxPinnedLockPollingTime);
     do {
       if (lock.try_lock_polling(kLockBypassInterval)) return nullptr;
       if (Job* job = is_active() ? source_->bypass_node_lock(worker.index) : nullptr) return job;
@@ -282,7 +263,6 @@ Job* ThreadExecutor::acquire_job(Worker& worker, std::optional<Duration> cpu_tim
     {
       const std::lock_guard guard(sleep_lock_);
       sleeping_workers_.push_back(&worker);
-      if (xflags() & (128 + 512)) std::ranges::sort(sleeping_workers_, std::greater{}, &Worker::index);
       worker.is_sleeping = true;
       ++sleeping_count_;
     }

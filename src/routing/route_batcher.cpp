@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -24,7 +23,6 @@ RouteBatcher::RouteBatcher(const Platform& platform, SendFunction send_batch)
     : platform_(platform), send_batch_(std::move(send_batch)), flush_timer_(platform.clock, [this] { flush_due(); }) {}
 
 void RouteBatcher::add_group(MessageGroup group) {
-  evt('G', group.recipient.value, group.step.value);
   if (group.answers_gather) is_everything_due_ |= std::exchange(reply_stage_, newest_stage_) != newest_stage_;
   get_batch(group.recipient, group.is_deferrable, group.get_decoded_bytes()).groups.push_back(std::move(group));
 }

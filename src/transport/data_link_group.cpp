@@ -2,7 +2,6 @@
 
 #include "transport/link_limits.h"
 #include "transport/peer_stream.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -20,7 +19,7 @@ constexpr Duration kMaxDataLinkRetryDelay = std::chrono::minutes(10);
 
 DataLink* DataLinkGroup::select_link(Network& network, NodeId peer, Lane lane, std::size_t size_bytes,
                                      std::uint64_t unacknowledged_bytes, TimePoint now) {
-  if (lane == Lane::kControl || size_bytes < (lane == Lane::kBulk ? kMinDataLinkMessageBytes : XENV("X_URGENT", 65536)) || now < retry_time_) return nullptr;
+  if (lane == Lane::kControl || size_bytes < kMinDataLinkMessageBytes || now < retry_time_) return nullptr;
   use_time_ = now;
   Links& links = lane == Lane::kBulk ? bulk_links_ : urgent_links_;
   if (links.empty() && network.is_connected(peer)) links = network.open_data_links(peer, lane);

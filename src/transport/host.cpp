@@ -9,7 +9,6 @@
 #include "platform/process_tuning.h"
 #include "transport/rerouting_network.h"
 #include "transport/tcp_network.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -49,7 +48,6 @@ class Host::Implementation {
     executor.set_processors(setup.pinned_processors);
     if (!setup.pinned_processors.empty()) loop.set_polling_condition([this] { return are_all_workers_idle(); });
     wait_for_signal();
-    if (const char* f = getenv("X_EVT_FILE")) { FILE* o = fopen((std::string(f) + ".id").c_str(), "w"); fprintf(o, "%u", (unsigned)process.get_node_id().value); fclose(o); }
   }
 
   [[nodiscard]] bool are_all_workers_idle() const {

@@ -4,7 +4,6 @@
 
 #include "transport/link_limits.h"
 #include "transport/messenger.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -83,7 +82,6 @@ void ReroutingNetwork::send(NodeId destination, Lane lane, MessageType type, Buf
   Peer& peer = get_peer(destination);
   ++sent_message_count_;
   PeerStream::RetainedMessage& retained = peer.stream.add_message(lane, {type, std::move(payload)});
-  evt('S', destination.value, retained.sequence * 4 + (int)lane, type);
   if (!peer.is_relayed(lane)) return send_directly(destination, peer, retained);
   if (peer.relay_state->has_path &&
       fits_relay_queue(retained, peer.stream.get_retained_bytes() - get_size_bytes(retained.message.payload)))
@@ -345,7 +343,6 @@ void ReroutingNetwork::receive_message(NodeId source, MessageType type, BufferCh
                          type == kLinkProbeType || type == kLinkReplyType;
   if (header.sequence == 0 && !is_signal) return handler_->on_message(source, type, std::move(payload));
 
-  evt('M', source.value, header.sequence * 4 + header.lane_index, type);
   Peer& peer = get_peer(source);
   const bool has_progress = peer.stream.apply_acknowledgements(header);
   if (is_relayed && !peer.relay_state && !links_.is_connected(source) && is_member(source))

@@ -12,7 +12,6 @@
 #include "base/check.h"
 #include "transport/listener.h"
 #include "transport/tcp_options.h"
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -32,12 +31,6 @@ TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-static void evt_msg(char k, NodeId peer, const WireMessage& m) {
-  if (!evt_on || get_size_bytes(m.payload) < 16) return;
-  std::uint64_t h[2]; Decoder d(m.payload); d.read_bytes(h, 16);
-  evt(k, peer.value, h[1] * 4 + h[0], get_size_bytes(m.payload));
-}
-void TcpConnection::enqueue_message(WireMessage message) { evt_msg('Q', peer_hello_.node_id, message); writer_.enqueue_message(std::move(message)); }
 TcpConnection::TcpConnection(ConnectionContext& context)
     : context_(context),
       socket_(context.io_context),
@@ -153,10 +146,6 @@ void TcpConnection::send_hello() {
   is_connecting_ = false;
   is_private_ = is_private_socket(socket_);
   is_private_ ? configure_unix_socket(socket_.native_handle()) : configure_tcp_socket(socket_.native_handle());
-  if (!is_private_ && context_.data_link_kind == DataLinkKind::kBulk) {
-    if (int v = XENV("X_SNDBUF", 0) << 9) setsockopt(socket_.native_handle(), SOL_SOCKET, SO_SNDBUF, &v, 4);
-    if (int v = XENV("X_RATE", 0) << 20) setsockopt(socket_.native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &v, 4);
-  }
   own_hello_ = create_hello(context_.self);
   own_hello_.is_by_address = is_connector_ && expected_peer_ == NodeId{} ? 1 : 0;
   own_hello_.data_link_kind = context_.data_link_kind;
@@ -239,7 +228,6 @@ void TcpConnection::receive_frames() {
   activity_time_ = get_monotonic_time();
   receive_time_.store(activity_time_, std::memory_order_relaxed);
   if (std::vector<WireMessage>& messages = reader_->get_messages(); !messages.empty()) {
-    for (auto& m : messages) evt_msg('D', peer_hello_.node_id, m);
     on_messages(messages);
     messages.clear();
   }
@@ -268,10 +256,7 @@ bool TcpConnection::read_socket() {
   msghdr header{.msg_iov = ranges.data(), .msg_iovlen = std::min(ranges.size(), kMaxIovecCount)};
   DescriptorMessage control;
   if (is_private_) control.prepare_receive(header);
-  alignas(8) char cb[64];
-  if (!is_private_ && evt_on) { header.msg_control = cb; header.msg_controllen = 64; }
   const ssize_t result = recvmsg(socket_.native_handle(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (header.msg_control == cb) { if (cmsghdr* c = CMSG_FIRSTHDR(&header); c && result > 0) { timespec t; memcpy(&t, CMSG_DATA(c), sizeof t); evt('R', peer_hello_.node_id.value, result, (evt_now() - t.tv_sec * 1000000000LL - t.tv_nsec) / 1000); } header.msg_control = nullptr; header.msg_controllen = 0; }
   if (result < 0 && errno == EAGAIN) return true;
   if (result <= 0) {
     fail_with_error(result == 0 ? asio::error::eof : std::error_code(errno, asio::system_category()));
@@ -320,7 +305,6 @@ void TcpConnection::resume_writing() {
 void TcpConnection::write_socket() {
   const TimePoint start_time = get_monotonic_time();
   std::size_t shared_bytes = 0;
-  if (context_.data_link_kind == DataLinkKind::kBulk && getenv("X_SLICES")) { unsigned v = xflags() & 32 ? 30 << 20 : xflags() & 64 ? 70 << 20 : ~0U; setsockopt(socket_.native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &v, 4); }
   if (get_unsent_bytes() == 0) {
     if (!writer_.has_messages()) ++sent_close_frame_count_;
     const bool uses_arena = is_private_ && peer_hello_.refuses_shared_memory == 0;
@@ -334,9 +318,7 @@ void TcpConnection::write_socket() {
   if (const auto descriptor = arena_.get_descriptor()) control.prepare_send(header, *descriptor);
   // The next frame fills the last packet of this one.
   const int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (writer_.has_messages() ? MSG_MORE : 0);
-  const auto t0 = evt_now();
   const ssize_t result = sendmsg(socket_.native_handle(), &header, flags);
-  evt('W', peer_hello_.node_id.value, result, (evt_now() - t0) / 1000);
   if (result < 0) {
     if (errno == EAGAIN) return;
     // The read side reports the failure, after it has delivered the peer's last messages.

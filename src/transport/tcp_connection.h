@@ -51,7 +51,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   [[nodiscard]] DataLinkKind get_data_link_kind() const { return peer_hello_.data_link_kind; }
 
   /// Makes no system call. Not while closing.
-  void enqueue_message(WireMessage message) ;
+  void enqueue_message(WireMessage message) { writer_.enqueue_message(std::move(message)); }
   /// Writes one frame now, and the rest in later turns of the loop.
   void flush();
   /// Both ends send what they have queued and confirm that they have received everything; then on_closed follows.

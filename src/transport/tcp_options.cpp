@@ -6,7 +6,6 @@
 
 #include <array>
 #include <string_view>
-#include "platform/evt.h"
 
 namespace nudge {
 namespace {
@@ -48,7 +47,6 @@ void configure_tcp_socket(int descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   replace_bbr(descriptor);
-  if (getenv("X_EVT")) set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   enlarge_receive_buffer(descriptor);
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
