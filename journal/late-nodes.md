@@ -62,6 +62,8 @@ With those changes, 128 simulated nodes took 1,819 and 1,787 ms against 1,768 an
 
 \* The host was busy during that run.
 
+Euler ran only with an early version, for 70 steps and without a baseline beside it: 1.21, 1.10 and 1.15 times the limit. An earlier single run of 3b5c6a5 had 1.37.
+
 The goal of 1.1 is missed. Removing a node that runs for 70% of the time costs 1.10 times the limit with 3 of 24 nodes, and 1.14 with 1 of 6, if the work scales. The rest is the time until the tiles have moved.
 In `solver`, the third node was late 1 to 2 s after the first two. With seed 2, `blob` ended without a late node.
 
