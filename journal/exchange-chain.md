@@ -43,6 +43,20 @@ The traces of a guess depend on the solution, the kept corrections and the coeff
 solve writes none of those, its stage sends them. In `blob` they then travel during the timestep's reduction. The first solve's traces are
 final in the step before, but no message can cross a step.
 
+Milliseconds per step, without and with it and [the root's single visit](#what-failed-a-flat-tree). No digest changes.
+
+| case | without | with |
+|---|---|---|
+| *simulated*, 12 nodes of 8 workers, 5 ms per hop | 100.3 | 94.3 |
+| *simulated*, 10 ms per hop; the slope is 17.8 and 16.9 hops | 189 | 179 |
+| *simulated*, patches of 16^2, 3 seeds: 12 nodes, `stalling-multicore` | 231, 159, 134 | 230, 152, 131 |
+| 250 nodes, `slow` | 418, 427, 387 | 411, 417, 388 |
+| 12 real machines, the early guess alone, in the switching run described below | 141 +- 9 | 131 +- 8 |
+| the same in patches of 16^2 | 65 +- 10 | 44 +- 6 |
+| the suite's `blob` on one machine, 8 alternating runs | 39.7 (35.9 to 43.9) | 39.1 (37.6 to 51.9) |
+
+So it gains up to 6%, which the real machines' noise does not resolve. On one machine, the three quietest pairs were 1 to 2 ms slower with it.
+
 ## What failed: a flat tree
 
 The code is in commit beae5e69. The tree fixes the order of the sums, and it is stored with the patches. So its shape and its blocks are part
@@ -81,12 +95,13 @@ as equal to the saved hops. The mesh library cannot choose by the number of node
 **And it gained less than the count of hops promised,** 1.1 to 1.3 times instead of 1.6. My wrong guess was that all hops cost the same.
 In traces of the real machines a message to a healthy one takes 2 to 3 ms, and to a stalling one 10 to 17. Each global wait needs a message
 to every machine and one from it, and so does each exchange of halos. The tree's inner hops touch a stalling machine only if a leader lies on
-it. Without those machines, the copies take 72 ms or more of the remaining 130.
+it. Without those machines, a step takes 130 ms, and its copies alone need 72 at the links' rate.
 
 **The root's visits.** Timers on the root showed 50 to 225 visits per round trip, each of which scanned all its ports: 0.5 to 1.5 ms with the
 flat tree. The task that applies the reply lacked only one message, the root's own, so any record seemed able to make it ready. It now also
-depends on the answering task through a block. That fix is kept, since the stored tree's root has up to about 290 children. So is the adding
-of summaries without a copy.
+depends on the answering task through a block. That fix is kept, since the stored tree's root has up to about 290 children. By itself it cut the root's
+visits in 24 steps of the suite's `blob` from 3,209-3,377 to 1,555-1,663, and its CPU time from 55-60 ms to 48-52. The summaries are also
+still added without a copy, which was not timed alone.
 
 ## What stands in the way
 
