@@ -84,3 +84,5 @@ Compared with 3cc6d3e4, in the same way.
 | `test_requeued_job_archives_the_disks_of_the_former_one` | It kills the job's monitors first. | As strict: they would archive the steps that the next job must find. Three new tests cover them. |
 | `RouteBatcherTest`, `DegradedClusterTest` | Their fixtures have a new setting. | As strict. It is off in the former cases. |
 | The simulated operator | After `recover`, it may lower `--nodes`. | Right: only after drains, and only if every node asks for that, as the manual says. Any other pause still fails the seed. |
+| `StopDuringThePauseBeforeItArchivesTheLastStep`, and the tests of `test_end_of_paused_run.py` | They must pass. The first also reads the step from the archive. | Stricter. |
+| `flat_tree_test.cpp`, and the mesh of `EarlyGuessesMatchTheReferenceUnderFaults` | The file was deleted and the mesh shrunk when the flat tree was reverted. | Right: neither existed at 3cc6d3e4. |
