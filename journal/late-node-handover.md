@@ -92,4 +92,4 @@ stalled. Late and degraded nodes now stay owners if all patches would take over 
 
 ## Tests
 
-`fault_campaign --late-nodes` changes the set after most commits, to any subset, and adds epochs that mark or readmit a member. It found [one older bug](bugs/membership/message-after-removal.md).
+`fault_campaign --late-nodes` changes the set after most commits, to any subset, and adds epochs that mark or readmit a member. It found [one older bug](bugs/membership/message-after-removal.md). On the final code, 1 of 1,250 seeds failed, on [a node's status](late-leads.md).
