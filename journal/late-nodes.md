@@ -62,7 +62,13 @@ With those changes, 128 simulated nodes took 1,819 and 1,787 ms against 1,768 an
 
 \* The host was busy during that run.
 
-Euler ran only with an early version, for 70 steps and without a baseline beside it: 1.21, 1.10 and 1.15 times the limit. An earlier single run of 3b5c6a5 had 1.37.
+The selection by itself, in one later build with the stall probe switched off and on, likewise:
+
+| case | off | on |
+|---|---|---|
+| Euler, 3 of 24 nodes stall | 247 (1.45), 239 (1.24), 230 (1.29) | 212 (1.21), 194 (1.08), 202 (1.14) |
+| Euler without stalls | 164, 185, 171 | 169, 173, 170 |
+| `blob` on 6 nodes without stalls, six runs | 46.0 (43.7 to 47.1) | **47.8** (45.2 to 51.7) |
 
 The goal of 1.1 is missed. Removing a node that runs for 70% of the time costs 1.10 times the limit with 3 of 24 nodes, and 1.14 with 1 of 6, if the work scales. The rest is the time until the tiles have moved.
 In `solver`, the third node was late 1 to 2 s after the first two. With seed 2, `blob` ended without a late node.
@@ -75,3 +81,4 @@ On 12 machines of 8 cores, of which 3 or 4 stalled, `blob` took 122 and 126 ms a
   changed about every 5 s. The threefold weight now also applies to the test for outliers, but its effect on machines was not measured. A new root also forgets how often a node has been late.
 - The rule for a slow CPU remains beside the model, for busy cores and slow processors. Its evidence is noisy on a shared host, so it keeps its 4 to 7 rounds.
 - The model sees one core's stalls of a node with several workers, so it underestimates them.
+- A healthy `blob` was 2 to 4% slower in both comparisons, with overlapping ranges. The probe's 100 wake-ups per second preempt a pinned worker, which may be the cause. A longer interval while no stall occurs was not tried.
