@@ -57,7 +57,6 @@ class Reducer {
   void forward_partials();
   /// True if this node has contributed to a reduction whose result it does not know.
   [[nodiscard]] bool has_open_contributions() const { return !own_reports_.empty(); }
-  [[nodiscard]] bool has_open_contribution(ReductionKey key) const { return own_reports_.contains(key); }
   /// True if some of this node's patches have contributed to `key`, and others have yet to.
   [[nodiscard]] bool is_partly_contributed(ReductionKey key) const {
     const auto found = own_reports_.find(key);

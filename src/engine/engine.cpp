@@ -14,9 +14,7 @@ namespace {
 constexpr std::size_t kMaxIdleProbeCount = 32;
 /// Lets the event loop serve its sockets between two slices.
 constexpr Duration kBacklogSliceInterval = std::chrono::microseconds(100);
-/// Copies wait for a reduction for at most this multiple of their CPU time. See journal/work-before-a-reduction.md.
-constexpr double kCopyDelayFactor = 2;
-constexpr Duration kMaxCopyDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxCopyDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -92,7 +90,7 @@ void Engine::on_commit(const CommitRecord& commit) {
   const double byte_seconds = stored_byte_cost_.estimate_seconds(context_.platform);
   record_context_.compressor.set_stored_byte_seconds(byte_seconds);
   const double bytes_per_node = static_cast<double>(commit.size_bytes) / static_cast<double>(member_count_);
-  max_copy_delay_ = std::min(from_seconds(kCopyDelayFactor * byte_seconds * bytes_per_node), kMaxCopyDelay);
+  copy_time_ = std::min(from_seconds(byte_seconds * bytes_per_node), kMaxCopyDelay);
   window_.on_commit(commit.step);
   reducer_.on_commit(commit);
   router_.on_commit(commit.step);
@@ -202,9 +200,10 @@ void Engine::report_progress() {
 }
 
 bool Engine::delay_copies(Step oldest_step) {
-  // All nodes wait for the last contribution, and the copies would take CPU time from it, here and on their holders.
-  if (oldest_step > undelayed_step_ && reducer_.has_open_contribution(awaited_key_)) {
-    copy_delay_timer_.start_unless_pending(max_copy_delay_);
+  // All nodes wait for the last contribution, and the copies would take the CPU from it. See
+  // journal/work-before-a-reduction.md.
+  if (oldest_step > undelayed_step_ && reducer_.is_partly_contributed(awaited_key_)) {
+    copy_delay_timer_.start_unless_pending(copy_time_);
     return true;
   }
   undelayed_step_ = oldest_step;

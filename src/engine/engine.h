@@ -109,7 +109,7 @@ class Engine final : private EngineQueries {
   void report_step_failure_if_due();
   /// Tells storage, the router and the sampler which steps are finished here.
   void report_progress();
-  /// True while the copies of the steps before `oldest_step` wait for the result of `awaited_key_`.
+  /// True while the copies of the steps before `oldest_step` wait for this node's contribution to `awaited_key_`.
   bool delay_copies(Step oldest_step);
   /// See RouteBatcher::HeldStepFunction.
   [[nodiscard]] std::optional<Step> find_held_step() const;
@@ -148,9 +148,9 @@ class Engine final : private EngineQueries {
   TaskLender* lender_ = nullptr;
   LoadSampler sampler_;
   std::optional<StepFailure> step_failure_;
-  ReductionKey awaited_key_;   ///< The newest reduction for which a patch on this node has had to wait.
-  Step undelayed_step_;        ///< The copies of the steps before it are no longer delayed.
-  Duration max_copy_delay_{};  ///< From the size of the last commit.
+  ReductionKey awaited_key_;  ///< The newest reduction for which a patch on this node has had to wait.
+  Step undelayed_step_;       ///< The copies of the steps before it are no longer delayed.
+  Duration copy_time_{};      ///< What the copies of the last commit have cost a typical node.
   std::size_t member_count_ = 1;
   std::size_t unflushed_late_visit_count_ = 0;
   bool has_unflushed_replay_ = false;
