@@ -1,6 +1,7 @@
 #include "balancing/owner_selection.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "balancing/planner.h"
 
@@ -23,6 +24,24 @@ bool has_memory_for_all_patches(const std::vector<Rank>& ranks, const std::vecto
   return spare_bytes > 0;
 }
 
+/// True if the patches of the members outside `ranks` fit into the free memory of `ranks`, even if each is as large as
+/// their largest. `ranks` is sorted.
+bool has_memory_for_whole_patches(const std::vector<Rank>& ranks, const std::vector<NodeLoad>& loads) {
+  double moved_bytes = 0;
+  double max_patch_bytes = 1;
+  for (Rank rank = 0; rank < loads.size(); ++rank) {
+    if (std::ranges::binary_search(ranks, rank)) continue;
+    moved_bytes += loads[rank].size_bytes;
+    max_patch_bytes = std::max<double>(max_patch_bytes, loads[rank].max_patch_bytes);
+  }
+  double usable_bytes = 0;
+  for (const Rank rank : ranks) {
+    const double free_bytes = std::max(loads[rank].memory_budget_bytes - loads[rank].size_bytes, 0.0F);
+    usable_bytes += std::floor(free_bytes / max_patch_bytes) * max_patch_bytes;
+  }
+  return usable_bytes >= moved_bytes;
+}
+
 /// The members of list_owners that are not late and have reported, or all of them if that leaves none.
 std::vector<Rank> list_candidates(const View& view, const std::set<NodeId>& late_nodes,
                                   const std::vector<NodeLoad>& loads) {
@@ -43,7 +62,8 @@ OwnerSelection select_owners(const View& view, const std::set<NodeId>& late_node
   OwnerSelection selection{list_candidates(view, late_nodes, loads)};
   std::vector<Rank>& owners = selection.owner_ranks;
   const bool has_excluded_members = !late_nodes.empty() || std::ranges::any_of(members, &Member::is_degraded);
-  if (has_excluded_members && !has_memory_for_all_patches(owners, loads)) {
+  if (has_excluded_members &&
+      !(has_memory_for_all_patches(owners, loads) && has_memory_for_whole_patches(owners, loads))) {
     for (Rank rank = 0; rank < view.get_size(); ++rank) {
       if (!members[rank].is_draining && loads[rank].memory_budget_bytes > 0) owners.push_back(rank);
     }

@@ -63,6 +63,15 @@ TEST_F(OwnerSelectionTest, KeepsLateAndDegradedOwnersIfTheOthersLackMemory) {
   EXPECT_THAT(select_with_late_ranks({}).owner_ranks, ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(OwnerSelectionTest, KeepsALateOwnerWhosePatchFitsNoOtherMember) {
+  create_members(9);
+  for (NodeLoad& load : loads_) load.memory_budget_bytes = 190;
+  loads_[1].max_patch_bytes = 100;
+  EXPECT_THAT(select_with_late_ranks({1}).owner_ranks, testing::Contains(1));
+  loads_[1].max_patch_bytes = 50;
+  EXPECT_THAT(select_with_late_ranks({1}).owner_ranks, testing::Not(testing::Contains(1)));
+}
+
 TEST_F(OwnerSelectionTest, KeepsAFewSparesOnlyWhileAMemberIsLate) {
   create_members(102);
   for (const Rank rank : {1, 2, 3, 4, 5}) clear_load(rank);

@@ -206,6 +206,7 @@ void Survey::merge_survey(const Survey& other) {
     nodes[0].finished_seconds += other.nodes[0].finished_seconds;
     nodes[0].finished_task_seconds += other.nodes[0].finished_task_seconds;
     nodes[0].size_bytes += other.nodes[0].size_bytes;
+    nodes[0].max_patch_bytes = std::max(nodes[0].max_patch_bytes, other.nodes[0].max_patch_bytes);
   } else {
     nodes.insert(nodes.end(), other.nodes.begin(), other.nodes.end());
   }
@@ -294,6 +295,7 @@ Survey survey_patches(const SurveyContext& context, std::span<const PatchSample>
     survey.id_checksum += mix_bits(sample.id.value);
     survey.task_seconds += request.cost.estimate_seconds({.task_seconds = sample.load.task_seconds});
     node.size_bytes += static_cast<float>(sample.size_bytes);
+    node.max_patch_bytes = std::max(node.max_patch_bytes, static_cast<float>(sample.size_bytes));
     if (request.candidate_map)
       survey.candidate_bytes[request.candidate_map->find_owner(context.application, sample.id)] +=
           static_cast<double>(sample.size_bytes);

@@ -62,8 +62,9 @@ struct NodeLoad {
   float time_factor = 1;  ///< The node's elapsed time for a second of the survey.
   float size_bytes = 0;
   float memory_budget_bytes = 0;
+  float max_patch_bytes = 0;
   NUDGE_FIELDS(rank, seconds, finished_seconds, finished_task_seconds, measured_overhead_seconds, time_factor,
-               size_bytes, memory_budget_bytes)
+               size_bytes, memory_budget_bytes, max_patch_bytes)
 };
 
 /// The loads under another TileMap, without the fixed costs of messages.
