@@ -88,7 +88,8 @@ Three stricter rules (18a45005) were tried there: only new cuts, an imbalance th
 ## Memory
 
 The first version moved a late node's tiles whatever the memory budgets, as a drain does. A model tester showed 6 nodes with 24 MiB each and a budget of 27, of which 5 got 28 to 29 MiB when one
-stalled. Late and degraded nodes now stay owners if all patches would take over 85% of the other nodes' budgets (`OwnerSelectionTest.KeepsLateAndDegradedOwnersIfTheOthersLackMemory`).
+stalled. Late and degraded nodes now stay owners if all patches would take over 85% of the other nodes' budgets (`OwnerSelectionTest.KeepsLateAndDegradedOwnersIfTheOthersLackMemory`),
+or if [their patches are too large](bugs/health/late-node-exceeds-memory-budgets.md).
 
 ## Tests
 

@@ -130,6 +130,10 @@ void SimulationRun::recover_after_finish() {
   cluster_.get_simulator().run_for(kVoterLossTime);
   if (!injector_.recover_if_voters_are_lost())
     throw_error("pause: not all nodes ask for `recover`{}", cluster_.describe_nodes());
+  if (cluster_.list_running_machines().size() >= cluster_.get_options().node_count) return;
+  // After a drain, the recovered nodes ask for a lower `--nodes`.
+  cluster_.get_simulator().run_for(kVoterLossTime);
+  std::ignore = injector_.recover_if_voters_are_lost();
 }
 
 void SimulationRun::complete_archive() {

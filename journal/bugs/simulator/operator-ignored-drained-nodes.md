@@ -6,4 +6,6 @@
 - **Cause:** an error of the simulator; the nodes did as documented. Its operator always passed the initial `--nodes`.
 - **Fix:** if all nodes give that reason, and drains have left fewer machines than `--nodes`, it starts them again with
   their count. Any other such pause still fails the seed.
-- **Test:** `recover_after_drains`, which runs that seed.
+- **Again after the last step:** seed 1088 of `--nodes-per-rack 2` lost two disks after the final commit. There the
+  operator acted only once, so repair never began. It now follows the second reason there too.
+- **Tests:** `recover_after_drains` and `recover_after_drain_and_finish`, which run those seeds.
