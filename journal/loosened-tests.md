@@ -86,3 +86,4 @@ Compared with 3cc6d3e4, in the same way.
 | The simulated operator | After `recover`, it may lower `--nodes`. | Right: only after drains, and only if every node asks for that, as the manual says. Any other pause still fails the seed. |
 | `StopDuringThePauseBeforeItArchivesTheLastStep`, and the tests of `test_end_of_paused_run.py` | They must pass. The first also reads the step from the archive. | Stricter. |
 | `flat_tree_test.cpp`, and the mesh of `EarlyGuessesMatchTheReferenceUnderFaults` | The file was deleted and the mesh shrunk when the flat tree was reverted. | Right: neither existed at 3cc6d3e4. |
+| The simulated operator after the last step | If drains have left fewer nodes than `--nodes`, it acts a second time. | Nearly as strict: the later checks are the same. The second action could also repeat `recover`, which would hide a first one without effect, but only after a drain. |

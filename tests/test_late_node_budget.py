@@ -12,14 +12,12 @@ payload = {patch_fraction = 1.0, size_kib = 10240, modified_kib = 1}
 """
 
 
-@pytest.mark.parametrize("budget_mib", [12, pytest.param(19, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the free memory of all nodes is summed, whatever the size of a tile"))])
+@pytest.mark.parametrize("budget_mib", [12, 19])
 def test_late_node_keeps_a_patch_that_fits_no_other_budget(tmp_path, budget_mib):
-    """Each of the 9 nodes has one patch of 10 MiB."""
+    """Each of the 9 nodes has one patch of 10 MiB. With 19 MiB, the sum of the free memory would suffice."""
     workload = tmp_path / "workload.toml"
     workload.write_text(WORKLOAD)
     log = run_nudge("simulate", workload, "--nodes", 9, "--scale", 1, "--steps", 150, "--keep-last", 1, "--verbose",
                     "--memory-budget-mib", budget_mib, "--degrade", "stalls,50,3,1,100").stderr
-    if "late nodes get no work" not in log:
-        pytest.fail("the stalling node was not selected")
+    assert "late nodes get no work" in log
     assert "more than --memory-budget-mib" not in log
