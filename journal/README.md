@@ -155,6 +155,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 499 machines beside its limit, by phase and by cause.
 - [long-tail](long-tail.md): stalling machines, and the tables before and after the work on them.
 - [many-core-time](many-core-time.md): the same for the light cases on many-core nodes.
+- [cost-of-fixes-and-stall-handling](cost-of-fixes-and-stall-handling.md): one machine and small healthy clusters, before and after both.
 - [separate-machines](separate-machines.md): release 0.2 on separate machines, with failures and hard cases.
 - [stencil-application](stencil-application.md): a synthetic application that exposes errors.
 - [mpi-peers](mpi-peers.md): a fair MPI code to compare with.
