@@ -76,20 +76,24 @@ void FaultInjector::restart_cluster() {
 
 bool FaultInjector::are_voters_lost() const { return lacks_voter_quorum(cluster_.list_running_machines()); }
 
-bool FaultInjector::recover_if_voters_are_lost() {
-  const auto requests_recovery = [](const Machine* machine) { return has_pause_reason(*machine, "`nudge recover`"); };
+bool FaultInjector::lower_node_count_if_requested() {
   const auto requests_node_count = [](const Machine* machine) {
     return has_pause_reason(*machine, "these with --nodes");
   };
-  std::vector<Machine*> machines = cluster_.list_running_machines();
-  // After `recover`, the nodes also wait for the drained ones that their `--nodes` still counts.
+  const std::vector<Machine*> machines = cluster_.list_running_machines();
   std::size_t& node_count = cluster_.get_options().node_count;
-  if (machines_.size() < node_count && !machines.empty() && std::ranges::all_of(machines, requests_node_count)) {
-    node_count = machines_.size();
-    log_fault(fmt::format("the operator starts the nodes with --nodes {}", node_count));
-    for (Machine* machine : machines) machine->restart();
-    return true;
-  }
+  if (machines_.size() >= node_count || machines.empty() || !std::ranges::all_of(machines, requests_node_count))
+    return false;
+  node_count = machines_.size();
+  log_fault(fmt::format("the operator starts the nodes with --nodes {}", node_count));
+  for (Machine* machine : machines) machine->restart();
+  return true;
+}
+
+bool FaultInjector::recover_if_voters_are_lost() {
+  if (lower_node_count_if_requested()) return true;
+  const auto requests_recovery = [](const Machine* machine) { return has_pause_reason(*machine, "`nudge recover`"); };
+  std::vector<Machine*> machines = cluster_.list_running_machines();
   if (!std::ranges::all_of(machines, requests_recovery) || !are_voters_lost()) return false;
   std::erase_if(machines, [](Machine* machine) {
     VolumeReader disk(machine->get_volume());

@@ -66,6 +66,9 @@ class FaultInjector final : public ClusterObserver {
   /// If too many voters are gone for good for the log to restart, and all nodes ask for `recover`, runs it on one
   /// node and returns true.
   bool recover_if_voters_are_lost();
+  /// After `recover`, the nodes also wait for the drained ones that their `--nodes` still counts. Returns true if it
+  /// has restarted them with a lower one.
+  bool lower_node_count_if_requested();
   /// True once all faults have ended.
   [[nodiscard]] bool is_healed() const { return remaining_count_ == 0 && active_count_ == 0; }
   /// True if a fault is active, or one has ended at or after `time`.

@@ -133,7 +133,7 @@ void SimulationRun::recover_after_finish() {
   if (cluster_.list_running_machines().size() >= cluster_.get_options().node_count) return;
   // After a drain, the recovered nodes ask for a lower `--nodes`.
   cluster_.get_simulator().run_for(kVoterLossTime);
-  std::ignore = injector_.recover_if_voters_are_lost();
+  injector_.lower_node_count_if_requested();
 }
 
 void SimulationRun::complete_archive() {
