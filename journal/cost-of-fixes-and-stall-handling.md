@@ -38,3 +38,11 @@ Median (range) in ms per step.
 The host had other tenants. Summed over the virtual CPUs, the three passes of 3b5c6a5 waited 72, 165 and 6 s for it, and those of f3b1dccd 170, 54
 and 39 s. Each pass took about 1,600 s of CPU time. The light cases follow that wait: `blob` took 38 ms in the quietest pass and 88 ms in a
 disturbed one. So the table shows no gain in the mean, and cannot exclude a loss of a few percent in the light cases. 3cc6d3e4 was not timed.
+
+Two cases were in doubt: `euler` had the highest ratio, and the best `blob` of 3b5c6a5 beat every run of f3b1dccd. They ran again on a fresh machine
+of the same kind, alternately 8 times each, with waits for the host below 4 s. f3b1dccd was faster in all 8 pairs of both cases.
+
+| case | 3b5c6a5 | f3b1dccd | ratio |
+|---|---|---|---|
+| `euler` | 104.0 (100.9-110.7) | 99.9 (95.1-103.2) | 0.96 |
+| `blob` | 41.1 (39.2-45.1) | 38.3 (37.1-41.3) | 0.93 |
