@@ -69,3 +69,83 @@ A real-time thread on each machine recorded how late its timer of 4 ms was.
 - **The run causes most of them.** A busy loop loses nearly nothing, and a busy node that also sends and writes loses 3 to 5% on every machine. That fits a CPU quota that counts the hypervisor's work for the machine's I/O, which could
   not be checked from inside. So an idle machine looks healthier than it will be, and a design that adds traffic adds stalls.
 - **Only a part can be excluded.** In `solver.toml`, the longest stall per 100 ms falls from 22 ms to 15 without the 20 machines that were worst in the preceding 27 s, and to 11 without 160. In Euler it falls from 32 to 30 and 28.
+
+## The parts
+
+| design | entry | its own gain |
+|---|---|---|
+| Stalls in the simulator | [simulated-stalls](simulated-stalls.md) | It reproduces the rounds of `solver.toml`. |
+| Spread: late nodes get no work | [late-nodes](late-nodes.md) | Switched off and on in one build on set C: `solver.toml` 2,091 and 2,778 against 1,800 and 2,473, and Euler 479 against 396. |
+| Move: their tiles and roles go elsewhere, mostly without an epoch | [late-node-handover](late-node-handover.md) | Simulated: 9 to 13% for each of its two rules. |
+| Repeat: backups, takeovers and shadows | [repeated-work](repeated-work.md) | None, simulated. Not kept. |
+| Coordinate less: halos and copies wait for a contribution | [work-before-a-reduction](work-before-a-reduction.md) | 9 to 16% for Euler. |
+| Coordinate less: fewer exchanges in a solve | [exchange-chain](exchange-chain.md) | One hop of 18. A flat tree lost on many nodes. |
+| A stalled thread on a many-core node | [stalled-threads](stalled-threads.md) | 25% while a stalling node has work, and none once it has none. |
+
+Two changes of the reduction tree gained nothing certain for `solver.toml`. Mirrors, switched at each step on set B, gave rounds of 163 ms with them and 162 without, and at radix 8 164 and 151, with standard errors of 7 to 9. On set C, radix 8
+with mirrors in every other step took 1,963 and 2,274 ms a step, against 1,800 and 2,473 with radix 4.
+
+## 3b5c6a5 against d7f3c8c9
+
+Alternating runs on set C. Its hosts stalled more than those of A and B: under `solver.toml`, the median machine lost 4% of its core, a tenth of them over 18%, and the worst 49%.
+
+| case | steps | 3b5c6a5 | d7f3c8c9 | speedup of the medians | the same with the cold start |
+|---|---|---|---|---|---|
+| `solver.toml` | 18 | 2,723, 2,752, 3,162 | 2,566, 2,241, 2,001 | 1.23 | 1.19 |
+| Euler | 80 | 595, 454, 608 | 295, 323, 423 | 1.84 | 1.69 |
+| `campaign.toml` | 14 | 1,157, 1,235, 1,498 | 1,206, 1,301, 1,304 | 0.95 | 1.00 |
+| `campaign.toml` | 24 | 1,216, 1,233, 1,252 | 1,327, 1,262, 1,228 | 0.98 | 1.00 |
+
+The goal was 1.5 for the first two, and no loss for the main job.
+
+- **Euler meets it,** with gains of 1.4 to 2.0 in the three pairs. A nearly equal build gained only 1.19 in one earlier pair of 70 steps on the same machines (470 against 396), so the figure is uncertain.
+- **`solver.toml` misses it,** with 1.06 to 1.58 in the pairs. One pair of the earlier build gave 1.23 (2,214 against 1,800).
+- **`campaign.toml` may be 2 to 5% slower** after its first steps. It lost 4 of 6 pairs, and the ranges overlap. In its traced run, the selection took the work of 21 nodes, and expected 571 ms of each 1,170 to be a wait for stalls. The whole run idled for 18%,
+  so it probably judged by the cold start. That is not fixed.
+
+The final build was not timed on a calm set. There 3b5c6a5 is already within 1.3 times the limit for `solver.toml`, so little can be gained.
+
+## After
+
+d7f3c8c9 on set C, one traced run each. The set differs from that of the first table, so these columns show how the time divides, and not the gain.
+
+| | `campaign` | `solver` | Euler |
+|---|---|---|---|
+| steps | 18 | 18 | 80 |
+| **a step** | **1,336** | **2,469** | **355** |
+| late nodes | 21 | 22 to 109 | 38 to 82 |
+| tasks, over all cores | 882 | 666 | 26 |
+| **the limit,** as above | 1,250 | 1,244 | 223 |
+| a step over the limit | 1.07 | 2.0 | 1.6 |
+| half of the machines have finished a phase | 1,250 | 92 | 121 |
+| 90% have | 1,268 | 104 | 175 |
+| the last has | 1,349 | 195 | 289 |
+| the next phase begins | 1,336 | 209 | 310 |
+| phases traced | 3 | 7 | 5 |
+| up to the 90% of a step, a worker computes tasks | 75% | 16% | 12% |
+| is in a job, but in the runtime or off the CPU | 17% | 6% | 19% |
+| waits while a reduction is open | 3% | 60% | 27% |
+| waits for halos, loans or the event loop, or has no patch | 5% | 18% | 42% |
+| a core is in the workers, with their polling | 74% | 21% | 16% |
+| sends and receives | 14% | 20% | 37% |
+| is in the disk threads | 0.2% | 0.1% | 0.7% |
+| is stolen | 5% | 9% | 9% |
+| idles | 6% | 50% | 37% |
+| one halo batch: median, slowest 1% | 2.8, 17 | 2.6, 28 | 6.3, 36 |
+| one loan | 33, 656 | 11, 93 | none |
+| one copy | 60, 221 | 31, 181 | 59, 220 |
+
+The traced steps of `solver.toml` were slower than its mean, at 3.0 to 3.4 s. For `campaign.toml`, the next phase is the median node's knowledge of the reduction, which the last job need not precede.
+
+**Why the last ones were last: still a stalling machine, but each time another.** Six different machines were last in the 7 rounds of `solver.toml`, and needed 67 to 181 ms for 3 to 31 ms of tasks. In Euler they had a fifth more tasks than the
+median, and lost 21% of their core.
+
+## What stands in the way
+
+| loss | the measurement | what would remove it |
+|---|---|---|
+| Too many machines stall, and the set changes | With a fifth of the machines relieved, the tail of a round of `solver.toml` is still 91 ms. Each further one costs its capacity: the median node's tasks per round have grown from 56 to 67 ms. Even an oracle's exclusion gains [10% in the simulator](repeated-work.md). | Computing everything twice, which costs more than the tail. So hosts that do not overcommit. |
+| A round's floor | On the calm set the shortest round took 89 ms, for 56 ms of tasks: 5 for the result to spread, 10 for messages, 13 until the last node, and 5 for the way up. | Fewer rounds, which only the application can choose. |
+| The CPU time of bytes | Euler's tasks take 26 ms, and its 7.5 MB of halos and copies about 130. | A network that does not run on the cores. Compression is [near its limit](compression.md). |
+| Fragments of tiles | After 40 steps of Euler on set A, moves had raised a node's halo peers from 10 to 21, and the remote halos from 31 to 42%. | [Stricter rules for moves](late-node-handover.md) gained nothing measurable. Boxes in place of ranges of ids were not tried. |
+| A late node's handover | The traced step of `solver.toml` spent 18% without an open reduction or a job, against 3% before. Idle late nodes are part of that. | It was not traced further. |
