@@ -15,6 +15,3 @@ reference's digests. The suite releases its ports before the nodes bind them, so
 
 With one more routing message after the first epoch, `LargeEntryTest.ResumeOfSevenNodesEvictsNone` resumed with 3 of 7 members and needed a second epoch 0.12 s later. No node was evicted and
 no step lost. That change was not merged, and the test depends on such timing.
-
-At f3b1dccd, `fault_campaign --late-nodes --stalls --replay 210040` fails the pause checker. Two of 7 nodes are left, one of them the coordinator, and cannot reach each other for 20 s. Just after they can again, the
-other one does not show `paused`. Nothing was committed meanwhile. Probably its route to the coordinator ends the pause until the next announcement; that is not confirmed, and real nodes were not tried.
