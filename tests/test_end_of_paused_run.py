@@ -6,6 +6,9 @@ import signal
 import pytest
 from cluster_harness import EXIT_RESUMABLE, get_status
 
+# Two commits and 6 steps.
+MAX_UNCOMMITTED_STEP_COUNT = 8
+
 
 def pause_run(cluster):
     cluster.run.wait_for_lines(1)
@@ -17,7 +20,9 @@ def wait_for_live_steps(cluster):
     """Returns the lines of the steps that the paused nodes have reported. `run` adds those in only 2 of the 3 logs."""
     lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
     logs = "".join(path.read_text() for path in cluster.directory.glob("n*/stderr.log"))
-    return lines[:max(map(int, re.findall(r"paused at step (\d+)", logs)))]
+    paused_step = max(map(int, re.findall(r"paused at step (\d+)", logs)))
+    assert 1 <= paused_step <= len(lines) <= paused_step + MAX_UNCOMMITTED_STEP_COUNT
+    return lines[:paused_step]
 
 
 def test_remote_watch_ends_when_a_signal_stops_a_paused_run(start_cluster, processes):
