@@ -2,7 +2,7 @@
 
 Did the changes since 3b5c6a5 slow down one machine or a small healthy cluster? They are the bug fixes up to 3cc6d3e4, and then the
 work on stalling hosts: [late nodes](late-nodes.md), [polling](stalled-threads.md) and [the order of work](work-before-a-reduction.md).
-In this comparison with f3b1dccd, no median lies above the range of 3b5c6a5.
+In this comparison with daceaa9e, no median lies above the range of 3b5c6a5.
 
 ## Method
 
@@ -18,7 +18,7 @@ so it includes the cold start. The digests of every run equalled those of `refer
 
 Median (range) in ms per step.
 
-| case | 3b5c6a5 | f3b1dccd | ratio |
+| case | 3b5c6a5 | daceaa9e | ratio |
 |---|---|---|---|
 | `campaign` | 855.7 (850.8-866.8) | 855.6 (851.3-855.8) | 1.00 |
 | `drift` | 283.9 (282.9-289.8) | 280.2 (279.8-282.8) | 0.99 |
@@ -35,14 +35,14 @@ Median (range) in ms per step.
 | solver, 24 nodes | 797.5 (785.9-811.7) | 770.2 (759.8-853.6) | 0.97 |
 | Euler, 24 nodes | 187.7 (185.2-188.9) | 181.9 (174.3-215.9) | 0.97 |
 
-The host had other tenants. Summed over the virtual CPUs, the three passes of 3b5c6a5 waited 72, 165 and 6 s for it, and those of f3b1dccd 170, 54
+The host had other tenants. Summed over the virtual CPUs, the three passes of 3b5c6a5 waited 72, 165 and 6 s for it, and those of daceaa9e 170, 54
 and 39 s. Each pass took about 1,600 s of CPU time. The light cases follow that wait: `blob` took 38 ms in the quietest pass and 88 ms in a
 disturbed one. So the table shows no gain in the mean, and cannot exclude a loss of a few percent in the light cases. 3cc6d3e4 was not timed.
 
-Two cases were in doubt: `euler` had the highest ratio, and the best `blob` of 3b5c6a5 beat every run of f3b1dccd. They ran again on a fresh machine
-of the same kind, alternately 8 times each, with waits for the host below 4 s. f3b1dccd was faster in all 8 pairs of both cases.
+Two cases were in doubt: `euler` had the highest ratio, and the best `blob` of 3b5c6a5 beat every run of daceaa9e. They ran again on a fresh machine
+of the same kind, alternately 8 times each, with waits for the host below 4 s. daceaa9e was faster in all 8 pairs of both cases.
 
-| case | 3b5c6a5 | f3b1dccd | ratio |
+| case | 3b5c6a5 | daceaa9e | ratio |
 |---|---|---|---|
 | `euler` | 104.0 (100.9-110.7) | 99.9 (95.1-103.2) | 0.96 |
 | `blob` | 41.1 (39.2-45.1) | 38.3 (37.1-41.3) | 0.93 |

@@ -59,15 +59,15 @@ So it gains up to 6%, which the real machines' noise does not resolve. On one ma
 
 ## What failed: a flat tree
 
-The code is in commit beae5e69. The tree fixes the order of the sums, and it is stored with the patches. So its shape and its blocks are part
+The code is in commit 57da58b9. The tree fixes the order of the sums, and it is stored with the patches. So its shape and its blocks are part
 of the digest. But the *route* is not: the root can receive every summary itself, and add them in the tree's order. The obstacle is that a
 receiver must name its senders, that a stored tree names only a parent and children, and that nothing else may be stored. So the names were
 found again in every step, for trees of up to 2,048 patches.
 
 | option | hops | verdict |
 |---|---|---|
-| A stage before the first solve sends the ids up the tree, and a global sum names the root | 10 | Commit 61ecea7d. Every patch waits for the sum before it computes, and a mesh above the limit pays a hop for nothing. |
-| The ids travel with the first survey, and the sum overlaps it | 11 | Commit beae5e69. The simulated slope was 10.6. |
+| A stage before the first solve sends the ids up the tree, and a global sum names the root | 10 | Commit 2afaea3d. Every patch waits for the sum before it computes, and a mesh above the limit pays a hop for nothing. |
+| The ids travel with the first survey, and the sum overlaps it | 11 | Commit 57da58b9. The simulated slope was 10.6. |
 | The leaders put their summaries into slots of a global sum, and every patch answers the survey itself | 13 | On paper. Above 32 nodes, the tree of reductions is deeper than the one that it replaces. |
 | The leaders exchange their summaries, and each answers the survey itself | 15 | On paper. It removes only hops between leaders, which rarely touch a stalling machine. |
 

@@ -43,7 +43,7 @@ peer costs messages in each of 13 rounds. On 499 machines the mean rose from 5.5
 | the least busy nodes | 2,049 | 33 | 1,952 (12,219 moved) |
 | the owners of the 8 surrounding blocks | 1,820 | 10.6 | |
 | **the owners of the 4 adjacent blocks** | 1,809 | 9.5 | 1,698 (1,438) |
-| a new lattice at each change (e9118750) | | | 1,694 (10,313) |
+| a new lattice at each change (2b94426a) | | | 1,694 (10,313) |
 | a cluster of only the 54 other nodes | 1,740 | | |
 
 Adjacent owners are already each other's neighbors but one, and loans take their surplus of a quarter. A new lattice is as fast here. But each node then sends
@@ -83,7 +83,7 @@ On 499 machines, uniform Euler moved 11,139 of its 15,625 patches in 90 steps, m
 after a plain survey, 337 after one that listed the tiles in vain, 355 after single moves and 365 after a new cut. That is about 4% in all, less whatever the moves gained.
 
 Three stricter rules (18a45005) were tried there: only new cuts, an imbalance that shows in two surveys, and a cut once the fragments have cost as much. The four runs above had combinations of them, and took 324 to 348 ms, against
-346 without, and 323 without late nodes, so none was kept. 63759c9a ignores a stall ratio that lasts under 3 s, skips listings that cannot pay, and lets an epoch's first survey overlap a step. It was not timed, and is not kept either.
+346 without, and 323 without late nodes, so none was kept. f86c714b ignores a stall ratio that lasts under 3 s, skips listings that cannot pay, and lets an epoch's first survey overlap a step. It was not timed, and is not kept either.
 
 ## Memory
 

@@ -53,9 +53,9 @@ With those changes, 128 simulated nodes took 1,819 and 1,787 ms against 1,768 an
 
 ## Results
 
-`benchmarks/stalling_nodes.py` on 32 cores, seeds 1 to 3, alternately, with equal digests. Milliseconds per step, and in parentheses over the limit. 8b657d4f also has other changes.
+`benchmarks/stalling_nodes.py` on 32 cores, seeds 1 to 3, alternately, with equal digests. Milliseconds per step, and in parentheses over the limit. 8e4fc66e also has other changes.
 
-| case | 3cc6d3e4 | 8b657d4f | without stalls, before; after |
+| case | 3cc6d3e4 | 8e4fc66e | without stalls, before; after |
 |---|---|---|---|
 | `solver`, 3 of 24 nodes stall | 1,195*, 1,102 (1.35), 1,032 (1.26) | 946 (1.15), 937 (1.16), 949 (1.17) | 1,123*, 788, 787; 792, 781, 778 |
 | `blob`, 1 of 6 | 76.7 (1.44), **58.7** (1.20), 68.8 (1.39) | 62.4 (1.25), **61.1** (1.22), 62.8 (1.24) | 50.5, 46.5, 47.0; 47.5, 47.6, 48.0 |

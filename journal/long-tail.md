@@ -85,11 +85,11 @@ A real-time thread on each machine recorded how late its timer of 4 ms was.
 Two changes of the reduction tree gained nothing certain for `solver.toml`. Mirrors, switched at each step on set B, gave rounds of 163 ms with them and 162 without, and at radix 8 164 and 151, with standard errors of 7 to 9. On set C, radix 8
 with mirrors in every other step took 1,963 and 2,274 ms a step, against 1,800 and 2,473 with radix 4.
 
-## 3b5c6a5 against d7f3c8c9
+## 3b5c6a5 against a2184af3
 
 Alternating runs on set C. Its hosts stalled more than those of A and B: under `solver.toml`, the median machine lost 4% of its core, a tenth of them over 18%, and the worst 49%.
 
-| case | steps | 3b5c6a5 | d7f3c8c9 | speedup of the medians | the same with the cold start |
+| case | steps | 3b5c6a5 | a2184af3 | speedup of the medians | the same with the cold start |
 |---|---|---|---|---|---|
 | `solver.toml` | 18 | 2,723, 2,752, 3,162 | 2,566, 2,241, 2,001 | 1.23 | 1.19 |
 | Euler | 80 | 595, 454, 608 | 295, 323, 423 | 1.84 | 1.69 |
@@ -107,7 +107,7 @@ The final build was not timed on a calm set. There 3b5c6a5 is already within 1.3
 
 ## After
 
-d7f3c8c9 on set C, one traced run each. The set differs from that of the first table, so these columns show how the time divides, and not the gain.
+a2184af3 on set C, one traced run each. The set differs from that of the first table, so these columns show how the time divides, and not the gain.
 
 | | `campaign` | `solver` | Euler |
 |---|---|---|---|

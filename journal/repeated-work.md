@@ -3,7 +3,7 @@
 **Problem.** On 499 machines a solver round waits for whichever machine stalls, and the cores idle for 55 to 70% of the time. Tasks are deterministic, so an idle node could repeat a late one's work.
 Loans also add machines to a round: real runs lent 240,000 tasks, and in about half of the traced rounds the last node's last event was a loan's result.
 
-**Outcome: nothing changed.** No rule for loans gained more than the noise, and no shadow that pays for its inputs beat exclusion. The prototypes are in 8a0a0000, behind the environment variables named below.
+**Outcome: nothing changed.** No rule for loans gained more than the noise, and no shadow that pays for its inputs beat exclusion. The prototypes are in 3cd0c47b, behind the environment variables named below.
 
 All figures are simulated, with [host stalls](simulated-stalls.md): `solver.toml`, mean ms per step from step 3 on, over 5 seeds. Unless stated, they precede the [selection of late nodes](late-nodes.md).
 A difference of one seed varies by about 2%, so that of the means by about 1%.

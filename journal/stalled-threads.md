@@ -90,8 +90,8 @@ combinations of the variants it lowered the rate by 8%, with a standard error of
 
 ## Where the time goes, before and after
 
-`benchmarks/time_breakdown.py` made these tables from one traced run each, with data directories on the machines' disks. *Before* is 3cc6d3e4, on the first set of machines. *After* is f4e5ec37, on the second set, and also has the selection of late
-nodes and the shorter chain of exchanges. So the columns show how the time divides, and [the next section](#3b5c6a5-against-f4e5ec37) shows the gain. Times are in ms.
+`benchmarks/time_breakdown.py` made these tables from one traced run each, with data directories on the machines' disks. *Before* is 3cc6d3e4, on the first set of machines. *After* is 557e708d, on the second set, and also has the selection of late
+nodes and the shorter chain of exchanges. So the columns show how the time divides, and [the next section](#3b5c6a5-against-557e708d) shows the gain. Times are in ms.
 
 | | before | after |
 |---|---|---|
@@ -135,11 +135,11 @@ Only 9 nodes had work in the second run, so its 90% is the last node.
 
 **Why the last ones were last.** Before, a stalling machine: two of them were last in all 11 steps. After, waiting for others: seven different machines were last, and they lost no more to their hosts than the rest.
 
-## 3b5c6a5 against f4e5ec37
+## 3b5c6a5 against 557e708d
 
 Alternating runs of 48 to 71 s on the second set of machines, of which 1 to 5 lost 10 to 23% in each run. Every digest equalled the reference's. Ms per step:
 
-| | 3b5c6a5 | f4e5ec37 | speedup |
+| | 3b5c6a5 | 557e708d | speedup |
 |---|---|---|---|
 | steps 77 to 300 | 222, 178, 196 | 135, 119, 113 | 1.64, 1.50, 1.73 |
 | steps 2 to 300 | 238, 199, 184 | 144, 124, 120 | 1.65, 1.60, 1.53 |

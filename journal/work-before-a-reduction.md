@@ -35,5 +35,5 @@ The standard error of a mean is 11 to 30. **Together the rules gain 9 to 16% in 
   batches would also have been wrong: a stage may await a reduction that needs its own halos.
 - **A late node postpones its copies by a step,** if the result follows its contribution within 25 ms. Simulated, that took 370 ms against 351 with the first rule alone: it then has two steps to send.
 - **Delaying the copies further,** so that they do not land on holders that have yet to contribute. In one run on set C, waiting for the result or for a part of the usual wait gave means of 351 to 361 ms against 425, with standard errors of 18 to 39. But
-  the finished rule, which waits for the result for at most twice the copies' time, gave 379 against 392 and 405 against 400 in two more runs. It is commit 3e1cacc6, and was reverted.
+  the finished rule, which waits for the result for at most twice the copies' time, gave 379 against 392 and 405 against 400 in two more runs. It is commit 47cfad4d, and was reverted.
 - **A fixed delay of the copies** [had been tried](where-the-time-goes.md#what-stands-in-the-way), and delays every commit on a fast network.
