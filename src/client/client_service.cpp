@@ -119,7 +119,7 @@ void ClientService::wait_for_clients(std::optional<TimePoint> deadline, std::fun
 bool ClientService::announce_stop(const std::string& reason) {
   if (!view_ || node_.get_control().get_status().coordinator.empty()) return false;
   if (stop_reason_.empty()) stop_reason_ = reason;
-  on_status_change();
+  answer_timer_.start(Duration::zero());
   return true;
 }
 
@@ -302,7 +302,8 @@ void ClientService::receive_commits_request(NodeId client, const CommitsRequest&
     return answer_commits_request(client, request);
   }
   session.held_request = request;
-  answer_timer_.start_unless_pending(kMaxPollTime);
+  // A node that has announced its stop may exit before kMaxPollTime has passed.
+  answer_timer_.start_unless_pending(stop_reason_.empty() ? kMaxPollTime : kMaxPollTime / 10);
 }
 
 void ClientService::answer_commits_request(NodeId client, const CommitsRequest& request) {

@@ -10,6 +10,10 @@ client recognizes only the reason of a client's stop.
 **Fix.** A paused node with a coordinator puts the reason of any stop into its replies to polls. A client forgets that if other nodes still answer 10 s later, as after a signal to
 one node.
 
+**A race in that fix** failed the second test once. The client changes its node after each empty reply. A poll that arrived
+just after the announcement was held for 0.5 s, which is as long as the node still lived. Such a poll is now held for 50 ms.
+With 6 clients at random phases, 6 of 48 runs failed before, and none after.
+
 **Cost.** A node exits 0.5 s later at `--max-pause`, so that its clients get the reply. The reply has one more field.
 
 **Tests.** `test_remote_watch_ends_when_a_signal_stops_a_paused_run` and `test_remote_watch_ends_when_a_paused_run_reaches_max_pause`.
