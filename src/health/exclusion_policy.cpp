@@ -199,7 +199,7 @@ bool ExclusionPolicy::count_probe_round(NodeId node) {
   if (handover_end_steps_.contains(node)) return false;
   exclusion.passed_round_count = std::clamp(exclusion.passed_round_count + (has_passed ? 1 : -kFailedRoundPenalty), 0,
                                             exclusion.required_round_count);
-  return exclusion.passed_round_count == exclusion.required_round_count && !selector_.is_outlier(node);
+  return exclusion.passed_round_count == exclusion.required_round_count && !selector_.has_outlier_stalls(node);
 }
 
 /// Members that were excluded for their roles are many in a large cluster, so they share an epoch, or wait until their

@@ -66,6 +66,7 @@ void LateNodeSelector::on_view(const ViewPointer& view, std::set<NodeId> late_no
 std::optional<LateNodeDecision> LateNodeSelector::add_round(const std::map<NodeId, WaitSample>& samples, double seconds,
                                                             double phase_count) {
   record_round(samples, seconds, phase_count);
+  update_typical_stalls();
   find_outliers();
   const std::optional<PhaseTotals> totals = sum_recent_rounds();
   if (!totals || (outliers_.empty() && late_nodes_.empty())) {
@@ -123,7 +124,7 @@ std::optional<LateNodeSelector::PhaseTotals> LateNodeSelector::sum_recent_rounds
   return sum;
 }
 
-void LateNodeSelector::find_outliers() {
+void LateNodeSelector::update_typical_stalls() {
   // At most a third of the members can be late, so the others are typical.
   std::vector<std::pair<double, double>> moments;
   for (const auto& [node, state] : nodes_) {
@@ -132,22 +133,28 @@ void LateNodeSelector::find_outliers() {
   }
   std::ranges::sort(moments);
   moments.resize(moments.size() - moments.size() / 3);
-  double typical_fraction = 0;
-  double typical_variance = 0;  // Of the stalled fraction of one second.
+  typical_fraction_ = typical_variance_ = 0;
   for (const auto& [fraction, variance] : moments) {
-    typical_fraction += fraction / static_cast<double>(moments.size());
-    typical_variance += variance / static_cast<double>(moments.size());
+    typical_fraction_ += fraction / static_cast<double>(moments.size());
+    typical_variance_ += variance / static_cast<double>(moments.size());
   }
+}
+
+bool LateNodeSelector::has_outlier_stalls(NodeId node, double weight) const {
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end()) return false;
+  const StallHistogram stalls = entry->second.stalls.remove_longest_stall();
+  if (stalls.count_stalls() < kMinOutlierStallCount) return false;
+  const double max_fraction = kOutlierFractionFactor * typical_fraction_ +
+                              kOutlierDeviationCount * std::sqrt(typical_variance_ / stalls.window_seconds);
+  return weight * stalls.compute_stalled_fraction() > std::max(max_fraction, kMinOutlierFraction);
+}
+
+void LateNodeSelector::find_outliers() {
   outliers_.clear();
   for (const auto& [node, state] : nodes_) {
-    const StallHistogram stalls = state.stalls.remove_longest_stall();
-    if (stalls.count_stalls() < kMinOutlierStallCount) continue;
-    const double max_fraction = kOutlierFractionFactor * typical_fraction +
-                                kOutlierDeviationCount * std::sqrt(typical_variance / stalls.window_seconds);
     const bool is_weighted = late_nodes_.contains(node) && round_ - state.change_round < kWeightedOutlierRoundCount;
-    if ((is_weighted ? kLateStallWeight : 1) * stalls.compute_stalled_fraction() >
-        std::max(max_fraction, kMinOutlierFraction))
-      outliers_.insert(node);
+    if (has_outlier_stalls(node, is_weighted ? kLateStallWeight : 1)) outliers_.insert(node);
   }
 }
 
@@ -176,9 +183,9 @@ PhaseModelInput LateNodeSelector::build_model_input(const PhaseTotals& totals, E
     const bool is_working = has_work(member);
     if (!is_working && !has_too_many && round_ - entry->second.change_round < entry->second.min_round_count) {
       --input.max_late_count;
-    } else if (!is_working || is_outlier(member.id)) {
+    } else if (!is_working || outliers_.contains(member.id)) {
       CandidateNode& node = input.candidates.emplace_back(member.id, StallRates{}, member.worker_count, is_working);
-      if (!is_outlier(member.id)) continue;
+      if (!outliers_.contains(member.id)) continue;
       const StallHistogram& stalls = entry->second.stalls;
       if (is_working && estimate == Estimate::kConservative) {
         node.rates.add_histogram(stalls.remove_longest_stall(), kWorkingStallWeight);

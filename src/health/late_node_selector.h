@@ -26,8 +26,8 @@ class LateNodeSelector {
   [[nodiscard]] std::optional<LateNodeDecision> add_round(const std::map<NodeId, WaitSample>& samples, double seconds,
                                                           double phase_count);
   [[nodiscard]] const std::set<NodeId>& get_late_nodes() const { return late_nodes_; }
-  /// Whether the stalls of `node` stood out in the last round.
-  [[nodiscard]] bool is_outlier(NodeId node) const { return outliers_.contains(node); }
+  /// Whether the stalls of `node`, multiplied by `weight`, stood out in the last round.
+  [[nodiscard]] bool has_outlier_stalls(NodeId node, double weight = 1) const;
   [[nodiscard]] double get_stalled_fraction(NodeId node) const {
     return nodes_.at(node).stalls.compute_stalled_fraction();
   }
@@ -52,6 +52,7 @@ class LateNodeSelector {
   void record_round(const std::map<NodeId, WaitSample>& samples, double seconds, double phase_count);
   /// Of the fewest recent rounds that give a reliable phase time, if there are enough.
   [[nodiscard]] std::optional<PhaseTotals> sum_recent_rounds() const;
+  void update_typical_stalls();
   void find_outliers();
   [[nodiscard]] PhaseModelInput build_model_input(const PhaseTotals& totals, Estimate estimate) const;
   /// The members that may be late, beside those that are degraded.
@@ -64,7 +65,9 @@ class LateNodeSelector {
   std::int64_t round_ = 0;
   std::deque<PhaseTotals> rounds_;  ///< Since the last change, the newest first.
   std::map<NodeId, NodeState> nodes_;
-  std::set<NodeId> outliers_;
+  double typical_fraction_ = 0;  ///< The mean stalled fraction of the calmer two thirds of the members.
+  double typical_variance_ = 0;  ///< Of their stalled fraction of one second.
+  std::set<NodeId> outliers_;    ///< With the weight of a late member.
   std::set<NodeId> late_nodes_;
   double forgone_seconds_ = 0;  ///< What the best set would have saved in the rounds since it was the current one.
 };

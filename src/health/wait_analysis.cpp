@@ -24,6 +24,9 @@ constexpr double kMinCpuSlowdown = 1.45;
 constexpr double kProbeLimitShare = 0.6;
 /// The mean on the link of the large probes exceeds this, even among heartbeats.
 constexpr double kMinLargeProbeBytesPerUnit = 16 << 10;
+/// Each of the two links of the small probes has at least this many per echo_interval, unless they wait for so long that
+/// their own delay fails the round.
+constexpr double kMinProbesPerEchoInterval = 0.3;
 /// Every round deducts this from a node's loss.
 constexpr double kToleratedLossFraction = 0.05;
 /// More than a single stall spans.
@@ -48,6 +51,10 @@ constexpr double kUselessSlowdown = 3;
 double get_units_per_second(const Wait& wait) { return wait.delay > 0 ? wait.time_fraction / wait.delay : 0; }
 
 }  // namespace
+
+WaitAnalyzer::WaitAnalyzer(const HealthTimeouts& timeouts)
+    : round_seconds_(to_seconds(timeouts.sample_interval)),
+      min_probes_per_second_(kMinProbesPerEchoInterval / to_seconds(timeouts.echo_interval)) {}
 
 void WaitAnalyzer::set_degraded_nodes(std::set<NodeId> nodes) {
   degraded_nodes_ = std::move(nodes);
@@ -149,8 +156,11 @@ std::optional<WaitAnalyzer::Excess> WaitAnalyzer::find_excess(Resource resource,
     wait.time_fraction = wait.delay / (1 + wait.delay);
   }
   if (wait.delay <= limit_share * kOutlierFactor * typical_delay) return std::nullopt;
+  // A link without probes has a few heartbeats. One of them that waits for the CPU probe or behind the large probe
+  // dominates their mean, which then says nothing about the typical traffic.
+  const bool is_sparse_link = resource == Resource::kLink && get_units_per_second(wait) < min_probes_per_second_;
   const double units_per_second =
-      std::max(get_units_per_second(wait), is_probe ? typical_.units_per_second.at(resource) : 0);
+      std::max(get_units_per_second(wait), is_probe && !is_sparse_link ? typical_.units_per_second.at(resource) : 0);
   const Excess excess{units_per_second * (wait.delay - typical_delay),
                       resource == Resource::kCpu ? (1 + wait.delay) / (1 + typical_delay) : wait.delay / typical_delay};
   if (resource == Resource::kCpu && !is_probe && excess.delay_ratio < kMinCpuSlowdown) return std::nullopt;

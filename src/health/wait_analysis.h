@@ -19,7 +19,7 @@ struct Suspect {
 
 class WaitAnalyzer {
  public:
-  explicit WaitAnalyzer(const HealthTimeouts& timeouts = {}) : round_seconds_(to_seconds(timeouts.sample_interval)) {}
+  explicit WaitAnalyzer(const HealthTimeouts& timeouts = {});
 
   /// See is_representative.
   void set_member_count(std::size_t member_count) { member_count_ = member_count; }
@@ -82,6 +82,7 @@ class WaitAnalyzer {
   [[nodiscard]] static Suspect create_suspect(NodeId node, const NodeRecord& record);
 
   double round_seconds_;
+  double min_probes_per_second_;
   std::size_t member_count_ = 0;
   std::set<NodeId> degraded_nodes_;
   std::set<NodeId> late_nodes_;

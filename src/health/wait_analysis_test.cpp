@@ -144,6 +144,23 @@ TEST_F(WaitAnalyzerTest, LargeProbesPassIfTheWorkloadNeedsLittleOfTheirBandwidth
   }
 }
 
+TEST_F(WaitAnalyzerTest, OneDelayedHeartbeatFailsNoProbeRound) {
+  analyzer_.set_degraded_nodes({kSlowNode});
+  for (auto& [node, sample] : samples_) {
+    sample.median_link_delay = 5e-4F;
+    sample.slowest_links.front().wait = {5e-4F, 0.025F};
+  }
+  const auto passes_probes = [this](float delay_seconds, float messages_per_second) {
+    samples_[kSlowNode] = {.node = kSlowNode,
+                           .slowest_links = {{NodeId{20}, {delay_seconds, delay_seconds * messages_per_second}}}};
+    add_rounds(1);
+    return analyzer_.has_passed_probes(kSlowNode);
+  };
+  EXPECT_TRUE(passes_probes(4e-3F, 4));
+  EXPECT_FALSE(passes_probes(4e-3F, 10));
+  EXPECT_FALSE(passes_probes(20e-3F, 6));
+}
+
 TEST(TransferMeterTest, OverlappingTransfersCountAsOneBurst) {
   const auto get_time = [](int milliseconds) { return TimePoint(std::chrono::milliseconds(milliseconds)); };
   TransferMeter meter;

@@ -342,6 +342,21 @@ TEST_F(DegradedClusterTest, StallingRootLosesItsRoleWithinSeconds) {
   EXPECT_EQ(get_epoch(), first_epoch + 2);
 }
 
+TEST_F(DegradedClusterTest, NodeThatAgainStallsNoMoreThanTheOthersIsReadmitted) {
+  has_reductions_ = true;
+  start_cluster(6);
+  const Degradation ordinary_stalls = build_random_freezes(0.04, 5ms, 10ms);
+  for (MachineIndex index = 1; index < 6; ++index) degrade_node(index, ordinary_stalls);
+  const auto repair_node = degrade_node(0, build_random_freezes(0.6, 10ms, 200ms));
+  ASSERT_TRUE(wait_for_degraded_member());
+  ASSERT_TRUE(get_member(0).is_degraded());
+  repair_node();
+  degrade_node(0, ordinary_stalls);
+  EXPECT_TRUE(get_simulator().run_until([&] { return !get_member(0).is_degraded(); }, 20s));
+  get_simulator().run_for(15s);
+  EXPECT_GT(measure_task_share(0, 20), 0.1);
+}
+
 TEST_F(DegradedClusterTest, SlowdownOfAllNodesExcludesNone) {
   start_cluster(6);
   const Epoch first_epoch = get_epoch();
