@@ -14,9 +14,12 @@ namespace {
 
 // journal/late-nodes.md has the measurements behind these.
 
-/// A phase time is the mean of this many rounds, if there are as many, and of at least this many phases.
-constexpr std::size_t kMinMeasuredRoundCount = 2;
-constexpr double kMinMeasuredPhaseCount = 3;
+/// A phase time is the mean of at least this many phases and windows. A window has the fewest rounds with a phase.
+constexpr double kMinMeasuredPhaseCount = 6;
+constexpr std::size_t kMinWindowCount = 2;
+/// Stalls make the nodes wait in every window, but a cold start, an epoch or a move of tiles only in a few. So the mean
+/// idle fraction counts up to this multiple of the windows' lower median.
+constexpr double kMaxIdleRatio = 1.5;
 constexpr std::size_t kMaxMeasuredRoundCount = 64;
 /// A member without a sample for this many rounds counts as ordinary.
 constexpr std::int64_t kSampleLifetimeRoundCount = 3;
@@ -114,10 +117,17 @@ void LateNodeSelector::record_round(const std::map<NodeId, WaitSample>& samples,
 
 std::optional<LateNodeSelector::PhaseTotals> LateNodeSelector::sum_recent_rounds() const {
   PhaseTotals sum;
-  for (std::size_t round_count = 0; const PhaseTotals& round : rounds_) {
-    sum = {sum.seconds + round.seconds, sum.idle_seconds + round.idle_seconds, sum.phase_count + round.phase_count};
-    if (++round_count >= std::min(kMinMeasuredRoundCount, rounds_.size()) && sum.phase_count >= kMinMeasuredPhaseCount)
-      return sum;
+  PhaseTotals window;
+  std::vector<double> idle_fractions;  // By window.
+  for (const PhaseTotals& round : rounds_) {
+    sum += round;
+    window += round;
+    if (window.phase_count < 1) continue;
+    idle_fractions.push_back(window.idle_seconds / window.seconds);
+    window = {};
+    if (idle_fractions.size() < kMinWindowCount || sum.phase_count < kMinMeasuredPhaseCount) continue;
+    sum.idle_seconds = std::min(sum.idle_seconds, kMaxIdleRatio * compute_median(idle_fractions) * sum.seconds);
+    return sum;
   }
   if (rounds_.size() < kMaxMeasuredRoundCount) return std::nullopt;
   sum.phase_count = std::max(sum.phase_count, 1.0);

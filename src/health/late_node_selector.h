@@ -40,6 +40,10 @@ class LateNodeSelector {
     double seconds = 0;
     double idle_seconds = 0;  ///< Of the median node.
     double phase_count = 0;
+
+    PhaseTotals& operator+=(const PhaseTotals& other) {
+      return *this = {seconds + other.seconds, idle_seconds + other.idle_seconds, phase_count + other.phase_count};
+    }
   };
   struct NodeState {
     StallHistogram stalls;

@@ -101,6 +101,19 @@ TEST_F(LateNodeSelectorTest, StallsThatLongPhasesAbsorbMakeNoNodeLate) {
   EXPECT_EQ(add_rounds(200), 0);
 }
 
+TEST_F(LateNodeSelectorTest, IdleTimeOfAColdStartOrOfAHandoverMakesNoNodeLate) {
+  start_cluster(200, 1, 0.5F);
+  for (std::uint64_t id = 1; id <= 20; ++id) stalled_fractions_[{id}] = 0.25;
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    idle_fraction_ = 0.5F;
+    EXPECT_EQ(add_rounds(3), 0);
+    idle_fraction_ = 0.03F;
+    EXPECT_EQ(add_rounds(20), 0);
+  }
+  idle_fraction_ = 0.5F;
+  EXPECT_EQ(add_rounds(6), 1);
+}
+
 TEST_F(LateNodeSelectorTest, EqualStallsOfAllNodesRarelyMakeOneLate) {
   for (const std::uint64_t node_count : {6, 24, 200}) {
     for (const double stalled_fraction : {0.01, 0.05, 0.3}) {
