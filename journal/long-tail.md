@@ -149,3 +149,11 @@ median, and lost 21% of their core.
 | The CPU time of bytes | Euler's tasks take 26 ms, and its 7.5 MB of halos and copies about 130. | A network that does not run on the cores. Compression is [near its limit](compression.md). |
 | Fragments of tiles | After 40 steps of Euler on set A, moves had raised a node's halo peers from 10 to 21, and the remote halos from 31 to 42%. | [Stricter rules for moves](late-node-handover.md) gained nothing measurable. Boxes in place of ranges of ids were not tried. |
 | A late node's handover | The traced step of `solver.toml` spent 18% without an open reduction or a job, against 3% before. Idle late nodes are part of that. | It was not traced further. |
+
+## After the fixes of the selection
+
+### Questions that one host cannot answer
+
+1. Is `campaign.toml` on 499 machines still slower than at 3b5c6a5 once the selection ignores the cold start, and do Euler and `solver.toml` keep their gains? The tail is a maximum over all machines.
+2. Do the faults that 3b5c6a5 survived there still leave the reference's digests, after the changes to recovery and balancing?
+3. After a fifth of the machines is lost for good, how soon does the recomputation begin, how many epochs does that take, and how fast is it? The storm of evictions needed the slow connection setup of separate machines.

@@ -91,7 +91,7 @@ void ExclusionPolicy::add_round(const std::map<NodeId, WaitSample>& samples) {
     if (samples.contains(node) && count_probe_round(node)) recovered_nodes.push_back(node);
   }
   readmit_nodes(recovered_nodes);
-  check_handovers(progress_.step);
+  check_handovers();
 }
 
 ExclusionPolicy::Progress ExclusionPolicy::read_progress() const {
@@ -219,7 +219,9 @@ void ExclusionPolicy::readmit_nodes(const std::vector<NodeId>& nodes) {
   }
 }
 
-void ExclusionPolicy::check_handovers(Step computed_step) {
+void ExclusionPolicy::check_handovers() {
+  if (handover_end_steps_.empty()) return;
+  const Step computed_step = read_progress().step;
   for (auto& [node, end_step] : handover_end_steps_) {
     if (end_step == Step{}) end_step = computed_step + kHandoverStepCount;
   }

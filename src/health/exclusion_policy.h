@@ -21,6 +21,8 @@ class ExclusionPolicy {
   /// For a commit or a checkpoint.
   void on_durable_step() { uncommitted_overhead_seconds_ = 0; }
   void add_round(const std::map<NodeId, WaitSample>& samples);
+  /// Instead of add_round on the other members, each of which may become the root.
+  void check_handovers();
 
  private:
   struct Exclusion {
@@ -50,7 +52,6 @@ class ExclusionPolicy {
   /// Returns true if the node has passed enough rounds.
   [[nodiscard]] bool count_probe_round(NodeId node);
   void readmit_nodes(const std::vector<NodeId>& nodes);
-  void check_handovers(Step computed_step);
   void request_change(NodeId node, Resource slow_resource);
   /// Whether enough members and failure domains would be active without `excluded_nodes`.
   [[nodiscard]] bool can_exclude(const std::set<NodeId>& excluded_nodes) const;

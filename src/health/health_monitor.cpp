@@ -47,7 +47,8 @@ HealthMonitor::HealthMonitor(const Platform& platform, Messenger& messenger, Con
 void HealthMonitor::on_view(const ViewPointer& view) {
   view_ = view;
   meter_.on_view(view);
-  prober_.on_view(*view);
+  prober_.on_view(view);
+  prober_.select_peers(callbacks_.get_late_nodes());
   policy_.on_view(view);
   const TreePosition tree = find_tree_position(*view, messenger_.get_self());
   if (view->get_members()[tree.rank].is_degraded()) set_stall_ratio(kReadmissionStallRatio);
@@ -75,6 +76,7 @@ void HealthMonitor::take_sample() {
     set_stall_ratio(
         std::lerp(stall_ratio_, std::min(meter_.get_stall_ratio(), kReadmissionStallRatio), kStallRatioWeight));
   }
+  prober_.select_peers(callbacks_.get_late_nodes());
   if (meter_.is_disk_wait_stale() && sample.disk.time_fraction > kProbedDiskFraction) prober_.probe_disk();
   add_samples(sample.node, {sample});
 }
@@ -99,6 +101,7 @@ void HealthMonitor::forward_samples() {
     charge_simulated_time(kSampleAnalysisTime * std::ssize(samples));
     return policy_.add_round(samples);
   }
+  policy_.check_handovers();
   // Reductions and commit reports take the same tree, so the report seldom needs a write of its own.
   const auto values = std::views::values(samples);
   messenger_.send_within(*parent_, Report{{values.begin(), values.end()}}, timeouts_.sample_interval / 2);

@@ -63,23 +63,29 @@ NodeProber::NodeProber(const Platform& platform, Messenger& messenger, WaitMeter
   });
 }
 
-void NodeProber::on_view(const View& view) {
+void NodeProber::on_view(const ViewPointer& view) {
+  view_ = view;
   probe_timer_.cancel();
   disk_timer_.cancel();
   peers_.clear();
-  const Rank rank = view.find_rank(messenger_.get_self()).value();
-  is_degraded_ = view.get_members()[rank].is_degraded();
+  is_degraded_ = view->get_members()[view->find_rank(messenger_.get_self()).value()].is_degraded();
   if (!is_degraded_) return;
-  for (Rank distance = 1; distance < view.get_size() && peers_.size() < kProbedPeerCount; ++distance) {
-    const Member& member = view.get_members()[(rank + distance) % view.get_size()];
-    if (member.is_active()) peers_.push_back(member.id);
-  }
   probe_timer_.start(timeouts_.echo_interval);
   disk_timer_.start(timeouts_.echo_interval);
 }
 
+void NodeProber::select_peers(const std::set<NodeId>& late_nodes) {
+  if (!is_degraded_) return;
+  peers_.clear();
+  const Rank rank = view_->find_rank(messenger_.get_self()).value();
+  for (Rank distance = 1; distance < view_->get_size() && peers_.size() < kProbedPeerCount; ++distance) {
+    const Member& member = view_->get_members()[(rank + distance) % view_->get_size()];
+    if (member.is_active() && !late_nodes.contains(member.id)) peers_.push_back(member.id);
+  }
+}
+
 void NodeProber::send_probe() {
-  if (peers_.empty()) return;
+  if (peers_.empty()) return probe_timer_.start(timeouts_.sample_interval);
   // The large probes have a link of their own, where the small ones do not lower their mean delay.
   if (++probe_count_ % kProbesPerCycle != 0)
     return messenger_.send(peers_[(1 + probe_count_ % 2) % peers_.size()], Echo{});

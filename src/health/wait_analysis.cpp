@@ -24,8 +24,8 @@ constexpr double kMinCpuSlowdown = 1.45;
 constexpr double kProbeLimitShare = 0.6;
 /// The mean on the link of the large probes exceeds this, even among heartbeats.
 constexpr double kMinLargeProbeBytesPerUnit = 16 << 10;
-/// Each of the two links of the small probes has at least this many per echo_interval, unless they wait for so long that
-/// their own delay fails the round.
+/// Each of the two links of the small probes has at least this many per echo_interval, unless they wait for so long
+/// that their own delay fails the round.
 constexpr double kMinProbesPerEchoInterval = 0.3;
 /// Every round deducts this from a node's loss.
 constexpr double kToleratedLossFraction = 0.05;
@@ -225,6 +225,8 @@ void WaitAnalyzer::charge_links(const std::map<NodeId, WaitSample>& samples) {
   const std::set<NodeId> ordinary_nodes = list_ordinary_link_ends();
   for (const auto& [source, destination, excess] : slow_links) {
     const NodeId node = evidence[source] >= evidence[destination] ? source : destination;
+    // The stalls of the other end explain the delay.
+    if (degraded_nodes_.contains(node) && late_nodes_.contains(node == source ? destination : source)) continue;
     if (ordinary_nodes.contains(node) && !degraded_nodes_.contains(node)) continue;
     Excess& charged = excesses_[node][Resource::kLink];
     charged = std::max(charged, excess);

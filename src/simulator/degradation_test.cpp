@@ -357,6 +357,31 @@ TEST_F(DegradedClusterTest, NodeThatAgainStallsNoMoreThanTheOthersIsReadmitted) 
   EXPECT_GT(measure_task_share(0, 20), 0.1);
 }
 
+TEST_F(DegradedClusterTest, RepairedNodeIsReadmittedAlthoughTheNextNodeStalls) {
+  has_reductions_ = true;
+  start_cluster(9);
+  const auto repair_node = degrade_node(5, {.link_delay = 150ms});
+  ASSERT_TRUE(wait_for_degraded_member());
+  degrade_node(7, build_random_freezes(0.3, 10ms, 200ms));
+  get_simulator().run_for(10s);
+  ASSERT_TRUE(get_member(5).is_degraded());
+  ASSERT_FALSE(get_member(7).is_degraded());
+  repair_node();
+  EXPECT_TRUE(get_simulator().run_until([&] { return !get_member(5).is_degraded(); }, 15s));
+}
+
+TEST_F(DegradedClusterTest, NewRootDoesNotWaitForAHandoverThatHasEnded) {
+  start_cluster(6, 12);
+  const auto repair_node = degrade_node(4, {.run_time = 3ms, .freeze_time = 30ms});
+  ASSERT_TRUE(wait_for_degraded_member());
+  run_steps(15);
+  repair_node();
+  get_simulator().get_machine(0).kill();
+  run_steps(1);
+  ASSERT_TRUE(get_member(4).is_degraded());
+  EXPECT_TRUE(get_simulator().run_until([&] { return !get_member(4).is_degraded(); }, 20s));
+}
+
 TEST_F(DegradedClusterTest, SlowdownOfAllNodesExcludesNone) {
   start_cluster(6);
   const Epoch first_epoch = get_epoch();
