@@ -77,7 +77,7 @@ class NetcdfArrays final : public ArrayFile {
     if (!file_->find_variable(names.variable))
       names.variable = find_normalized_path(spec.name).value_or(convert_to_netcdf_name(spec.name));
     if (spec.component_count == 1) return open_variable(names.variable);
-    if (const std::optional<int> index = open_component(names, component)) return *index;
+    if (const std::optional<int> index = open_component(names, component, spec.component_count)) return *index;
     return open_variable(fmt::format("{}_{}", convert_to_netcdf_name(spec.name), component));
   }
 
@@ -139,6 +139,12 @@ class NetcdfArrays final : public ArrayFile {
     std::size_t start = 0;
   };
 
+  /// The first variable that has a dimension as an axis of the mesh.
+  struct AxisUse {
+    std::string variable_path;
+    int axis = 0;
+  };
+
   /// The NetCDF library composes the characters of a name as Unicode's NFC does, and leaves its long_name unchanged.
   [[nodiscard]] std::optional<std::string> find_normalized_path(const std::string& field_name) const {
     if (std::ranges::all_of(field_name, absl::ascii_isascii)) return std::nullopt;
@@ -149,14 +155,17 @@ class NetcdfArrays final : public ArrayFile {
     return std::nullopt;
   }
 
-  /// Nothing unless the variable exists, and has that dimension.
-  [[nodiscard]] std::optional<int> open_component(const NetcdfFieldNames& names, int component) {
+  /// Nothing unless the variable exists, and has that dimension. Throws Error if its length is not `component_count`.
+  [[nodiscard]] std::optional<int> open_component(const NetcdfFieldNames& names, int component,
+                                                  std::optional<std::size_t> component_count = {}) {
     std::optional<StoredVariable> variable = file_->find_variable(names.variable);
     if (!variable) return std::nullopt;
     for (const std::string& name : {names.component_dimension, names.variable + "_component"}) {
       const auto dimension = std::ranges::find_if(
           variable->dimensions, [&](const StoredDimension& candidate) { return has_dimension_name(candidate, name); });
       if (dimension == variable->dimensions.end()) continue;
+      if (component_count && dimension->length != *component_count)
+        throw_error("'{}' has {} components, expected {}", variable->path, dimension->length, *component_count);
       dimension->coordinate_path.clear();  // Each component has another index.
       IndexSelections selections = selections_;
       selections[name] = {.first = component, .is_range = false};
@@ -169,6 +178,7 @@ class NetcdfArrays final : public ArrayFile {
     DecodedArray array = select_array(std::move(variable), selections);
     assign_axes(*file_, domain_, array.selection);
     check_equal_indices(array.selection);
+    check_equal_axes(array.selection);
     for (const std::optional<std::size_t>& index : array.selection.axis_dimensions) {
       if (!index) continue;
       const StoredDimension& dimension = array.selection.variable.dimensions[*index];
@@ -228,6 +238,25 @@ class NetcdfArrays final : public ArrayFile {
           "start in import.selection",
           first_use.variable_path, first_use.dimension.length, dimension.names.front(), use.variable_path,
           dimension.length);
+    }
+  }
+
+  /// Unless the dimensions are named x, y and z, their order gives the axes, and variables may differ in that order.
+  void check_equal_axes(const SelectedArray& array) {
+    const std::vector<StoredDimension>& dimensions = array.variable.dimensions;
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!array.axis_dimensions[axis]) continue;
+      for (const std::string& name : dimensions[*array.axis_dimensions[axis]].names) {
+        // One dimension may serve several axes of equal length.
+        if (std::ranges::count_if(dimensions, [&](const auto& other) { return has_dimension_name(other, name); }) > 1)
+          continue;
+        const AxisUse& first_use = axis_uses_.try_emplace(name, AxisUse{array.variable.path, axis}).first->second;
+        if (first_use.axis == axis) continue;
+        throw_error(
+            "the dimension '{}' would be axis {} of '{}', but axis {} of '{}'. Transpose one of them in the file, or "
+            "name the dimensions x, y and z",
+            name, first_use.axis, first_use.variable_path, axis, array.variable.path);
+      }
     }
   }
 
@@ -312,6 +341,7 @@ class NetcdfArrays final : public ArrayFile {
   IndexSelections selections_;
   std::set<std::string> known_names_;               ///< Of dimensions.
   std::map<std::string, DimensionUse> first_uses_;  ///< By StoredDimension::coordinate_path.
+  std::map<std::string, AxisUse> axis_uses_;        ///< By the name of the dimension.
   std::vector<DecodedArray> arrays_;
   mutable std::mutex cache_mutex_;
   mutable std::deque<std::shared_ptr<const ValueBlock>> cached_blocks_;  ///< Newest first.
