@@ -22,10 +22,11 @@ SimulationBase create_simulation(nudge::Parameters& input) {
   const Field momentum = simulation.add_field("momentum", {.component_count = 2});
   if (input.get_boolean("has_neutrals", false)) simulation.add_field("neutrals");
   const Scalar time = simulation.add_scalar("time");
+  const double time_factor = input.get_number("time_factor", 0);
   if (const double value = input.get_number("fill", 0); value != 0) {
     simulation.set_initializer([=](Region& region) {
       region.for_each_cell([&, rho = region.write(density), m = region.write(momentum)](const Index& cell) {
-        rho(cell) = m(cell, 0) = m(cell, 1) = value;
+        rho(cell) = m(cell, 0) = m(cell, 1) = value + time_factor * region.get_scalar(time);
       });
     });
   }

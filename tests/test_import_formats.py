@@ -268,3 +268,38 @@ def test_damaged_classic_header_never_crashes(tmp_path):
         result = subprocess.run([PROGRAM, "reference", *format_overrides({"import.path": path, **DENSITY_ONLY})],
                                 capture_output=True, text=True, errors="replace")
         assert result.returncode == 0 or (result.returncode == 1 and "cannot import" in result.stderr), offset
+
+
+def write_momentum(path, density_dimensions, momentum_dimensions, component_count=2):
+    """Each variable is DENSITY, if its first dimension is axis 1."""
+    with netCDF4.Dataset(path, "w") as dataset:
+        for name in sorted({*density_dimensions, *momentum_dimensions}):
+            dataset.createDimension(name, 16)
+        dataset.createDimension("momentum_component", component_count)
+        dataset.createVariable("density", "f8", density_dimensions)[:] = DENSITY.T
+        dataset.createVariable("momentum", "f8", ("momentum_component", *momentum_dimensions))[:] = DENSITY.T
+    return [PROGRAM, "reference", f"--set=import.path={path}", "--steps", 1]
+
+
+@pytest.mark.parametrize("density_dimensions, momentum_dimensions, message", [
+    (("r", "theta"), ("theta", "r"), "the dimension 'r' would be axis 1 of 'density', but axis 0 of 'momentum'"),
+    (("x", "y"), ("x_face", "y"), "the dimension 'y' would be axis 1 of 'density', but axis 0 of 'momentum'"),
+    (("r", "theta"), ("r", "theta_face"), None),
+    (("x", "y"), ("y", "x"), None),
+    (("n", "n"), ("n", "n"), None),
+])
+def test_a_dimension_is_one_axis_in_all_variables(path, density_dimensions, momentum_dimensions, message):
+    command = write_momentum(path, density_dimensions, momentum_dimensions)
+    assert (message or "") in run_program(*command, expected_code=1 if message else 0).stderr
+
+
+def test_variable_with_more_components_than_its_field_is_refused(path):
+    command = write_momentum(path, ("y", "x"), ("y", "x"), component_count=3)
+    assert "'momentum' has 3 components, expected 2" in run_program(*command, expected_code=1).stderr
+    run_program(*command, "--set=import.variables.momentum=momentum_0, momentum_2")
+
+
+def test_initializer_sees_the_imported_time(path):
+    with h5py.File(path, "w") as file:
+        file["time"] = 5.0
+    assert_density(path, np.full((16, 16), 6.0), import__variables__density='""', fill=1, time_factor=1)

@@ -95,9 +95,12 @@ class MatchedFile {
     return false;
   }
 
-  void read_patch(PatchStage& stage, PatchEditor& patch) const {
-    const PatchLocation& location = stage.get_location();
+  void read_scalars(PatchStage& stage) const {
     for (const auto& [index, value] : scalars_) stage.descriptor.scalars[index] = value;
+  }
+
+  void read_patch(const PatchStage& stage, PatchEditor& patch) const {
+    const PatchLocation& location = stage.get_location();
     const Box cells = get_cells(location, location.level);
     std::vector<OutputView> outputs;
     for (const auto& [field, component] : components_) {
@@ -321,7 +324,10 @@ class FileImport final : public InitialData {
   [[nodiscard]] bool has_patches_as_boxes() const override {
     return use_file([](const MatchedFile& file) { return file.has_patches_as_boxes(); });
   }
-  void read_patch(PatchStage& stage, PatchEditor& patch) const override {
+  void read_scalars(PatchStage& stage) const override {
+    use_file([&](const MatchedFile& file) { file.read_scalars(stage); });
+  }
+  void read_patch(const PatchStage& stage, PatchEditor& patch) const override {
     use_file([&](const MatchedFile& file) { file.read_patch(stage, patch); });
     last_read_time_ = Clock::now();
   }

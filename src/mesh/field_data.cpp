@@ -67,6 +67,7 @@ class FieldData final : public PatchData {
   }
 
   void initialize_patch(const EditedPatch& patch) const override {
+    if (program_.initial_data) program_.initial_data->read_scalars(patch.stage);
     run_initializer(patch.stage, patch.blocks);
     if (program_.initial_data) program_.initial_data->read_patch(patch.stage, patch.blocks);
   }
@@ -130,8 +131,7 @@ class FieldData final : public PatchData {
     return [=, this](PatchEditor& former_patch, const EditedPatch& patch) {
       if (!new_fields.empty()) {
         run_initializer(patch.stage, patch.blocks);
-        PatchStage import_stage = patch.stage;  // Takes the file's scalars.
-        if (needs_import) program_.initial_data->read_patch(import_stage, patch.blocks);
+        if (needs_import) program_.initial_data->read_patch(patch.stage, patch.blocks);
         check_finite_fields(patch.stage, patch.blocks, new_fields, "the initializer");
       }
       for (const auto& [source, target] : moves)

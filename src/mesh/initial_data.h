@@ -29,8 +29,10 @@ class InitialData {
   [[nodiscard]] virtual bool has_finer_cells(const PatchLocation& location) const = 0;
   /// True if each box of the file is one patch of the mesh, as in an export.
   [[nodiscard]] virtual bool has_patches_as_boxes() const = 0;
+  /// Sets the imported scalars in the descriptor of `stage`.
+  virtual void read_scalars(PatchStage& stage) const = 0;
   /// Replaces values that the initializer has set.
-  virtual void read_patch(PatchStage& stage, PatchEditor& patch) const = 0;
+  virtual void read_patch(const PatchStage& stage, PatchEditor& patch) const = 0;
   /// Frees the caches of read_patch if it was not called for a while. Cheap enough to call in every stage.
   virtual void release_idle_resources() const = 0;
 };
