@@ -16,6 +16,7 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
                             .patch_cells = input.get_integer("patch_cells", 4),
                             .max_level = input.get_integer("max_level", 2),
                             .regrid_interval = input.get_integer("regrid_interval", 2),
+                            .refine_initial_state = input.get_boolean("refine_initial_state", false),
                             .boundaries = {has_refined_row ? Boundary::kWall : Boundary::kPeriodic},
                             .refined_axes = {true, !has_refined_row}});
   const bool is_extended = input.get_boolean("is_extended", false);

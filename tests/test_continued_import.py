@@ -43,3 +43,12 @@ def test_setup_steps_continue_only_with_the_file_of_the_source(tmp_path):
     assert run_program(*command, "--from", tmp_path / "source").stdout == run_program(*command).stdout
     write_arrays(tmp_path / "input.h5", 6.0)
     assert "fingerprint" in run_program(*command, "--from", tmp_path / "source", expected_code=1).stderr
+
+
+@pytest.mark.parametrize("source_step", [2, 5])
+def test_lagged_reductions_carry_over_into_a_run_with_setup_steps(tmp_path, source_step):
+    program = BINARY_DIRECTORY / "changing_application"
+    run_program(program, "run", "--nodes", 3, "--data-dir", tmp_path / "source", "--steps", source_step)
+    command = [program, "reference", "--steps", 8]
+    continued = run_program(*command, "--from", tmp_path / "source", "--set=refine_initial_state=true")
+    assert continued.stdout == run_program(*command).stdout

@@ -217,15 +217,16 @@ void compile_reductions(Program& program) {
 std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction) {
   const ReductionSpec& spec = stage.program.reductions[reduction.index];
   if (spec.lag > 0) {
-    if (stage.step.value <= stage.program.count_setup_steps() + spec.lag) return std::nullopt;
+    if (std::cmp_less_equal(stage.step.value, spec.lag)) return std::nullopt;
     const Step lagged_step = stage.step - spec.lag;
+    // The result of a setup step is empty. But the source of --from may have run kernels in that step.
+    const bool has_planned_regrid = lagged_step.value > stage.program.count_setup_steps() &&
+                                    stage.program.get_regrid_schedule().count_regrids(lagged_step, spec.lag) > 0;
     const bool has_unplanned_regrid = stage.descriptor.reduction_rounds[reduction.index].count_unplanned_regrids() > 0;
     // plan_lag_across_regrids accepts this in a program without a criterion, but the source of --from had one.
     if (has_unplanned_regrid && !spec.is_refreshed_after_regrid && !spec.cell_size_exponent)
       throw Error(describe_missing_exponent(spec, stage.get_operation()));
-    const bool is_stale =
-        spec.is_refreshed_after_regrid &&
-        (has_unplanned_regrid || stage.program.get_regrid_schedule().count_regrids(lagged_step, spec.lag) > 0);
+    const bool is_stale = spec.is_refreshed_after_regrid && (has_unplanned_regrid || has_planned_regrid);
     return ReductionKey{is_stale ? stage.step : lagged_step, reduction.index};
   }
   if (stage.descriptor.reduction_rounds[reduction.index].latest == 0) {
@@ -242,6 +243,14 @@ ReductionKey get_private_reduction_key(const PatchStage& stage) {
 
 void declare_scalars(const PatchStage& stage, StageBuilder& builder) {
   if (!stage.program.scalars.empty()) builder.contributes(kScalarRound, ReductionOperator::kMax, Lifetime::kPersistent);
+}
+
+void declare_setup_results(const PatchStage& stage, StageBuilder& builder) {
+  declare_scalars(stage, builder);
+  for (std::uint64_t round = 0; round < stage.program.reductions.size(); ++round) {
+    const ReductionSpec& spec = stage.program.reductions[round];
+    if (spec.lag > 0) builder.contributes(round, spec.op, Lifetime::kPersistent);
+  }
 }
 
 void submit_scalars(const PatchStage& stage, TaskContext& task) {

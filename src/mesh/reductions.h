@@ -38,7 +38,7 @@ void compile_reductions(Program& program);
 
 // These apply to the stage's current operation.
 
-/// The result that awaits gives. Empty while a lagged reduction has its initial value.
+/// The result that awaits gives. Empty in the first `lag` steps.
 [[nodiscard]] std::optional<ReductionKey> get_awaited_key(const PatchStage& stage, Reduction reduction);
 /// For one reduction that the library needs in this execution of the operation. No declared reduction has that key.
 [[nodiscard]] ReductionKey get_private_reduction_key(const PatchStage& stage);
@@ -46,6 +46,8 @@ void declare_awaits(const PatchStage& stage, StageBuilder& builder);
 
 /// For the task that calls submit_scalars.
 void declare_scalars(const PatchStage& stage, StageBuilder& builder);
+/// As declare_scalars, for a setup step. It also gives each lagged reduction an empty result, which later steps await.
+void declare_setup_results(const PatchStage& stage, StageBuilder& builder);
 /// Contributes the scalars, if there are any, so that the commit has them. Each patch does so once per step.
 void submit_scalars(const PatchStage& stage, TaskContext& task);
 

@@ -183,7 +183,7 @@ class AgreementOperation final : public Operation {
 
   void declare_round(const PatchStage& stage, StageBuilder& builder, int round) const {
     builder.add_task(round_task_, round, TaskKind::kCommunication).writes(plan_block_);
-    if (stores_scalars(stage, round)) declare_scalars(stage, builder);
+    if (stores_scalars(stage, round)) declare_setup_results(stage, builder);
     if (completes_change(stage, round)) declare_mesh_change(stage, builder);
     if (evaluates_criterion(stage, round)) {
       for (const Field field : accesses.read_fields) builder.reads(get_current_block(field));
