@@ -1,10 +1,11 @@
 """A consumer that outlasts the nodes reads its remaining steps from the archive."""
 
+import contextlib
 import subprocess
 
 import pytest
 
-from cluster_harness import NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, compute_reference
+from cluster_harness import NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, compute_reference, wait_until
 import nudge
 
 STEP_COUNT = 12
@@ -42,3 +43,22 @@ def test_python_consumer_reads_its_steps_from_the_archive(processes, tmp_path):
         steps.append(committed.step)
         assert len(list(client.read_mesh_patches(steps[-1]))) == len(list(archive.read_patches(steps[-1])))
     assert steps == [1, 2, 3] == client.read_series()["step"].tolist()
+
+
+def test_python_consumer_reads_its_steps_from_the_archive_after_a_stop(processes, tmp_path):
+    cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", 100000,
+                           "--archive", tmp_path / "archive", "--keep-every", 1, "--consumer", "spectra",
+                           "--cost-scale", 100)
+    _, addresses, _, secret_file = cluster.get_connect_arguments()
+    client = nudge.Client(addresses=addresses, secret_file=secret_file, program=NUDGE)
+    archive = nudge.Client(tmp_path / "archive", program=NUDGE)
+    with contextlib.closing(client.watch_steps(consumer="spectra")) as steps:
+        step = next(steps).step
+        seen_step = cluster.get_status()["committed_step"]
+        wait_until(lambda: cluster.get_status()["committed_step"] > seen_step, "a further step is committed")
+        last_step = len(cluster.stop_run())
+        assert len(list(client.read_mesh_patches(step))) == len(list(archive.read_patches(step)))
+        assert [committed.step for committed in steps] == list(range(step + 1, last_step + 1))
+    assert len(list(client.read_patches(last_step))) == len(list(archive.read_patches(last_step)))
+    with pytest.raises(nudge.NudgeError, match="cannot reach the cluster"):
+        list(client.read_patches(last_step + 1))

@@ -100,16 +100,17 @@ Cluster::Cluster(ClusterLocation location)
 
 Cluster::~Cluster() { end_session(); }
 
-StoredCluster Cluster::open_directories() {
-  StoredCluster stored(location_.directories, needed_step_);
+StoredCluster Cluster::open_directories() { return open_pinned_directories(location_.directories); }
+
+StoredCluster Cluster::open_pinned_directories(const std::vector<std::filesystem::path>& directories) {
+  StoredCluster stored(directories, needed_step_);
   if (!stored.has_run()) return stored;
   const StoredRun& run = stored.get_run();
   // Before the first commit, another founding may supersede the stored one.
   const bool has_commit = run.committed_step > parse_retention_state(run.variables).origin_step;
   if (!pin_.pin_key(hash_run_key(create_run_key(run.identity, run.variables)),
                     has_commit ? find_campaign_id(run.variables) : CampaignId{})) {
-    throw_error("{} now holds another run than the one that this client has read",
-                location_.directories.front().string());
+    throw_error("{} now holds another run than the one that this client has read", directories.front().string());
   }
   if (pin_.get_tag() != cached_tag_) write_cache();
   return stored;
@@ -132,18 +133,22 @@ void Cluster::write_cache() {
   write_client_cache({cached_tag_, addresses_.get_addresses(), secret_file_, known_archive_});
 }
 
+std::optional<StoredCluster> Cluster::open_known_archive() try {
+  if (known_archive_.directory.empty()) return std::nullopt;
+  StoredCluster stored = open_pinned_directories({known_archive_.directory});
+  return stored.has_run() ? std::optional(std::move(stored)) : std::nullopt;
+} catch (const std::exception&) {
+  return std::nullopt;  // This machine may lack it, or have another there.
+}
+
 bool Cluster::use_ended_archive(bool accepts_stop) {
-  if (uses_archive_ || !location_.directories.empty() || known_archive_.directory.empty()) return uses_archive_;
-  location_.directories = {known_archive_.directory};
-  try {
-    const StoredCluster stored = open_directories();
-    const RunStatus status = stored.get_status();
-    uses_archive_ = stored.has_run() && has_ended(status.state) &&
-                    status.committed_step >= known_archive_.min_end_step &&
-                    (accepts_stop || status.committed_step >= stored.get_final_step());
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): this machine may lack it, or have another there.
-  }
-  if (!uses_archive_) location_.directories.clear();
+  if (uses_archive_ || !location_.directories.empty()) return uses_archive_;
+  const std::optional<StoredCluster> stored = open_known_archive();
+  if (!stored) return false;
+  const RunStatus status = stored->get_status();
+  uses_archive_ = has_ended(status.state) && status.committed_step >= known_archive_.min_end_step &&
+                  (accepts_stop || status.committed_step >= stored->get_final_step());
+  if (uses_archive_) location_.directories = {known_archive_.directory};
   return uses_archive_;
 }
 
@@ -436,10 +441,15 @@ std::optional<StatusReply> Cluster::query_without_directories() {
 }
 
 RunIdentity Cluster::get_run_identity() {
-  if (std::optional<StatusReply> reply = query_without_directories()) return std::move(reply->identity);
   const absl::Cleanup restore_step = [this, former_step = std::exchange(needed_step_, Step{})] {
     needed_step_ = former_step;
   };
+  try {
+    if (std::optional<StatusReply> reply = query_without_directories()) return std::move(reply->identity);
+  } catch (const Error&) {
+    if (const std::optional<StoredCluster> archive = open_known_archive()) return archive->get_run().identity;
+    throw;
+  }
   return open_directories().get_run().identity;
 }
 

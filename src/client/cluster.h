@@ -114,6 +114,9 @@ class Cluster {
 
   /// Throws Error if the directories hold another run than the pinned one.
   [[nodiscard]] StoredCluster open_directories();
+  [[nodiscard]] StoredCluster open_pinned_directories(const std::vector<std::filesystem::path>& directories);
+  /// The archive that the nodes have named, if this machine has it. The run may be further than it shows.
+  [[nodiscard]] std::optional<StoredCluster> open_known_archive();
   /// As StoredCluster::read_commits, and throws Error if another run replaces the directories meanwhile.
   void read_directory_commits(const StoredCluster& stored, Step first_step, const CommitConsumer& consume_commit);
   /// True if the directories may answer in place of the nodes: none is in use, or no commit can have bypassed them.

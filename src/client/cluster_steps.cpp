@@ -208,7 +208,10 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
   } catch (const Error&) {
     if (location_.directories.empty()) {
       if (read_if_archived(reply.variables, reply.identity, [&] { return fetch_commits(step, 1).front(); })) return;
-      throw;
+      // An archived step does not change, so it is valid whether or not the run has ended.
+      std::optional<StoredCluster> archive = reply.variables.empty() ? open_known_archive() : std::nullopt;
+      if (!archive || !std::ranges::binary_search(archive->get_archived_steps(), step)) throw;
+      return archive->read_step(archive->read_commit(step), consume_record, selection);
     }
     node_error = std::current_exception();
   }
