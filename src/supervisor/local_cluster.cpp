@@ -25,6 +25,7 @@
 #include "platform/process_image.h"
 #include "stored_run/key_restoration.h"
 #include "stored_run/recovery_mark.h"
+#include "supervisor/stop_signal.h"
 #include "telemetry/report.h"
 
 namespace nudge {
@@ -68,7 +69,17 @@ pid_t spawn_process(std::vector<std::string> argv, const std::filesystem::path& 
   const int output = open(output_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (output < 0) throw_error("cannot write {}: {}", output_path.string(), std::generic_category().message(errno));
   const pid_t parent = getpid();
+  // Until execv the child has the handlers of this process, which would consume a stop signal that is meant for it.
+  sigset_t all_signals;
+  sigset_t former_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &former_signals);
   const pid_t pid = fork();
+  const int error_number = errno;
+  if (pid == 0) {
+    for (const int signal_number : kStopSignals) std::signal(signal_number, SIG_DFL);
+  }
+  pthread_sigmask(SIG_SETMASK, &former_signals, nullptr);
   if (pid == 0) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && dup2(output, STDOUT_FILENO) >= 0 &&
         dup2(output, STDERR_FILENO) >= 0) {
@@ -76,7 +87,6 @@ pid_t spawn_process(std::vector<std::string> argv, const std::filesystem::path& 
     }
     _exit(static_cast<int>(ExitCode::kFailed));
   }
-  const int error_number = errno;
   close(output);
   if (pid < 0) throw_error("cannot start a node: {}", std::generic_category().message(error_number));
   return pid;
