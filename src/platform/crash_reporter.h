@@ -3,6 +3,7 @@
 
 #include <pthread.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -28,6 +29,7 @@ struct CallFault {
   const char* exit_function = nullptr;
   int code = 0;  ///< The exit status or the signal number.
   Backtrace backtrace;
+  std::array<char, 512> error_message{};  ///< The start of a thrown Error's text, terminated by 0.
 };
 
 /// Passes faults to a handler, one at a time, and none after a fatal one. The handler runs on a thread of its own,

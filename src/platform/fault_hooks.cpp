@@ -9,11 +9,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <string_view>
 #include <typeinfo>
 #include <utility>
 
+#include "nudge/types.h"
 #include "platform/thread_executor.h"
 
 namespace nudge {
@@ -140,6 +142,9 @@ extern "C" [[gnu::weak]] void __cxa_throw(void* object, std::type_info* type, vo
     using Kind = nudge::CallFault::Kind;
     nudge::thrown_fault.kind = *type == typeid(std::bad_alloc) ? Kind::kOutOfMemory : Kind::kException;
     nudge::thrown_fault.backtrace.capture_frames();
+    auto& message = nudge::thrown_fault.error_message;
+    std::snprintf(message.data(), message.size(), "%s",
+                  *type == typeid(nudge::Error) ? static_cast<const nudge::Error*>(object)->what() : "");
   }
   static const auto library_throw = reinterpret_cast<decltype(&__cxa_throw)>(dlsym(RTLD_NEXT, "__cxa_throw"));
   library_throw(object, type, destructor);

@@ -69,11 +69,13 @@ void print_last_node_output(const std::filesystem::path& node_directory, const s
 
 }  // namespace
 
-void flush_application_output() {
+bool flush_application_output() {
   try {
     call_with_timeout("the flush of the application's output", kOutputFlushTimeout, flush_stream_buffers);
+    return true;
   } catch (const std::exception& error) {
     print_to_stderr("{}\n", error.what());
+    return false;
   }
 }
 
@@ -126,13 +128,16 @@ void CrashReport::append_text(const std::string& text, const std::filesystem::pa
 CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options,
                                           const std::function<void()>& before_exit) {
   return CrashReporter([&workload, options, before_exit, has_reported = false](const CallFault& fault) mutable {
-    if (std::exchange(has_reported, true) && !fault.is_fatal()) return;
+    // An exception that leaves a Fortran I/O statement does not unlock the unit, so the next statement would deadlock.
+    const bool must_exit = fault.is_fatal() || !flush_application_output();
+    if (std::exchange(has_reported, true) && !must_exit) return;
     CrashReport report(fault, workload);
     report.publish_backtrace({});
     if (options != nullptr) report.copy_task_inputs(*options);
     report.publish_saved_task({});
-    if (!fault.is_fatal()) return;
-    print_to_stderr("error: {}\n", report.format_summary());
+    if (!must_exit) return;
+    const std::string_view message = fault.error_message.data();
+    print_to_stderr("error: {}{}{}\n", report.format_summary(), message.empty() ? "" : ": ", message);
     if (before_exit) before_exit();
     exit_immediately(static_cast<int>(ExitCode::kFailed));
   });

@@ -12,7 +12,8 @@
 namespace nudge {
 
 /// Flushes the C streams and Fortran units, with a timeout, because a suspended thread may hold their locks.
-void flush_application_output();
+/// Returns false after the timeout.
+bool flush_application_output();
 
 class CrashReport {
  public:
@@ -38,9 +39,9 @@ class CrashReport {
   std::optional<SavedTask> saved_task_;
 };
 
-/// For the commands that compute in one process. Reports the first exception, and exits with 1 after a fatal fault.
-/// Saves no task if `options` is null. The arguments must outlive the result. `before_exit` must not call application
-/// code.
+/// For the commands that compute in one process. Reports the first exception, and exits with 1 after a fatal fault,
+/// or an exception that leaves the application's output locked. Saves no task if `options` is null. The arguments must
+/// outlive the result. `before_exit` must not call application code.
 [[nodiscard]] CrashReporter create_local_crash_reporter(const Workload& workload, const WorkloadOptions* options,
                                                         const std::function<void()>& before_exit = {});
 

@@ -57,5 +57,6 @@ program printing_application
   integer :: exit_code
 
   exit_code = nudge_run_main(create_application)
+  print *, "exit code", exit_code
   stop exit_code
 end program
