@@ -1,4 +1,4 @@
-// A mesh program that prints to stdout. Its input selects the texts that test_streams.py needs.
+// A mesh program that prints to stdout. Its input selects the texts that the tests need.
 #include <cstdio>
 
 #include "nudge/mesh.h"
@@ -10,8 +10,13 @@ int main(int argc, char** argv) {
         {.root_patches = {2, 2}, .patch_cells = 8, .upper = {input.get_number("length", 1), 1, 1}, .step_count = 3});
     const auto field = simulation.add_field("u");
     simulation.set_initializer([](nudge::mesh::Region&) { std::puts("initialized a patch"); });
+    const bool prints_steps = input.get_boolean("prints_steps", false);
     const auto fill_field = [=, fails = input.get_boolean("fails", false)](nudge::mesh::Region& region) {
       if (fails) throw nudge::Error("relative error: 0.003");
+      if (prints_steps) {
+        const nudge::mesh::Index position = region.get_geometry().position;
+        std::fprintf(stderr, "filled %d %d %d\n", static_cast<int>(region.get_step().value), position[0], position[1]);
+      }
       const auto values = region.write(field);
       region.for_each_cell([&](const nudge::mesh::Index& cell) { values(cell) = 1; });
     };

@@ -15,9 +15,7 @@ inline constexpr const char* kLogFileName = "node.log";
 /// Under Slurm, has the last step once the run has ended and the archive needs no more nodes. campaign.sbatch reads it.
 inline constexpr const char* kEndedFileName = "ended";
 inline constexpr const char* kCrashReportFileName = "crash-report";
-/// Of a node that `run` has started. It also has its stdout.
-inline constexpr const char* kStderrFileName = "stderr.log";
-/// Starts the warning by which such a node tells `run` that the write of its report has failed.
+/// Starts the warning by which a node tells `run` that the write of its report has failed.
 inline constexpr const char* kReportWarningPrefix = "this node wrote no report: ";
 
 /// For real processes: `run` passes these to its nodes.

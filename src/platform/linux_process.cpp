@@ -50,7 +50,8 @@ LinuxProcess::LinuxProcess(EventLoop& loop, const std::filesystem::path& log_fil
       initial_cpu_time_(read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID)),
       log_file_(log_file),
       logger_(log_file.empty() ? nullptr : open_log(log_file, node_id_)),
-      log_level_(log_level) {}
+      log_level_(log_level),
+      stderr_rotator_(loop, log_file.parent_path()) {}
 
 Duration LinuxProcess::get_cpu_time() const {
   return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID) - initial_cpu_time_ - loop_.get_polling_time();
@@ -70,6 +71,7 @@ std::vector<Duration> LinuxProcess::take_stalls() {
 void LinuxProcess::log(LogLevel level, const std::string& message) {
   if (logger_ == nullptr || level < log_level_) return;
   if (has_other_hard_link(log_file_)) unshare_log_file();
+  stderr_rotator_.rotate_if_linked();
   constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err};
   logger_->log(kLevels.at(static_cast<std::size_t>(level)),
                nlohmann::json(message).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));

@@ -10,6 +10,7 @@
 #include "platform/event_loop.h"
 #include "platform/platform.h"
 #include "platform/stall_probe.h"
+#include "platform/stderr_file.h"
 
 namespace spdlog {
 class logger;  // NOLINT(readability-identifier-naming)
@@ -58,6 +59,7 @@ class LinuxProcess final : public Process {
   std::filesystem::path log_file_;
   std::shared_ptr<spdlog::logger> logger_;
   LogLevel log_level_;
+  StderrRotator stderr_rotator_;
   HostOutcome outcome_;
   std::optional<StallProbe> stall_probe_;
 };

@@ -15,6 +15,7 @@
 #include "platform/fault_hooks.h"
 #include "platform/linux_process.h"
 #include "platform/process_image.h"
+#include "platform/stderr_file.h"
 
 namespace nudge {
 namespace {

@@ -23,6 +23,7 @@
 #include "platform/linux_disk.h"
 #include "platform/linux_process.h"
 #include "platform/process_image.h"
+#include "platform/stderr_file.h"
 #include "stored_run/key_restoration.h"
 #include "stored_run/recovery_mark.h"
 #include "supervisor/stop_signal.h"
@@ -98,6 +99,7 @@ void prepare_node_directory(const std::filesystem::path& directory) {
   for (const char* name : {kReportFileName, kCrashReportFileName}) {
     std::filesystem::remove(directory / name);
   }
+  for (int index = 0; std::filesystem::remove(get_rotated_stderr_path(directory, index));) ++index;
 }
 
 void check_disk_ids_differ(const std::vector<LocalNode>& nodes) {
@@ -226,12 +228,18 @@ std::vector<std::string> LocalCluster::read_new_warnings() {
   std::vector<std::string> warnings;
   std::set<std::string> lines;
   for (LocalNode& node : nodes_) {
-    std::ifstream stream(node.data_directory / kStderrFileName);
+    // It is opened first, so that a rotation in between shows below.
+    std::ifstream current_stream(node.data_directory / kStderrFileName);
+    std::ifstream rotated_stream(get_rotated_stderr_path(node.data_directory, node.stderr_index));
+    std::ifstream& stream = rotated_stream.is_open() ? rotated_stream : current_stream;
     stream.seekg(node.stderr_offset);
     for (std::string line; std::getline(stream, line) && !stream.eof();) {
       node.stderr_offset += std::ssize(line) + 1;
       if (line.starts_with(kWarningPrefix) && lines.insert(line).second) warnings.push_back(node.name + ": " + line);
     }
+    if (!rotated_stream.is_open()) continue;
+    ++node.stderr_index;
+    node.stderr_offset = 0;
   }
   return warnings;
 }

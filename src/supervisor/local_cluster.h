@@ -25,7 +25,8 @@ struct LocalNode {
   std::vector<std::string> argv;
   pid_t pid = 0;
   std::optional<int> wait_status;       ///< Set once the process has ended.
-  std::streamoff stderr_offset = 0;     ///< Up to which its warnings have been read.
+  int stderr_index = 0;                 ///< The number of rotated files whose warnings have been read.
+  std::streamoff stderr_offset = 0;     ///< Up to which those of the next file have been read.
   std::vector<std::string> last_calls;  ///< The calls of the application during which it was killed.
 
   [[nodiscard]] std::optional<int> get_exit_code() const;

@@ -8,15 +8,17 @@ readable step.
 **Fix.** `DirectoryWriter` checks it before each write and truncation, and copies a linked file first. That costs one
 `fstat` per write. `node.log` has the same check before each message.
 
-**Open.** Under `run`, a live snapshot shares `stderr.log` until the next start. The application writes to that descriptor directly, so no
-check can precede the write. A pipe through `run` was rejected without a trial: a suspended `run` would block the nodes' output.
+**`stderr.log`.** Under `run`, the application writes to that descriptor directly, so no check can precede the write. The node therefore reads
+the link count before each log message and every 0.25 s. If it exceeds 1, `StderrRotator` renames the file and points descriptors 1 and 2 at a
+new one. No line is lost, since the former file stays. The snapshot can still gain the output of those 0.25 s, and that of processes which the
+application has started. A pipe through `run` was rejected without a trial: a suspended `run` would block the nodes' output.
 
 **Failed attempt.** Before each log message, the node copied a linked `stderr.log` and pointed descriptors 1 and 2 at the copy. The test passed,
 but with a thread that printed a line per millisecond, the snapshot still grew by 35 to 38 kB in 5 s. The live files of 3 nodes also lost
 1, 5 and 0 lines that were written during the copy. Losing output is worse than a longer text file in a snapshot, so the change was discarded.
 
-**Tests.** `test_live_run_leaves_its_hard_linked_snapshot`, and `test_live_run_leaves_the_text_logs_of_its_snapshot`, which is expected
-to fail for `stderr.log`.
+**Tests.** `test_live_run_leaves_its_hard_linked_snapshot`, `test_live_run_leaves_the_text_logs_of_its_snapshot` and
+`test_application_output_continues_in_a_new_file_after_each_snapshot`.
 
 ## A write in progress reaches the snapshot
 
