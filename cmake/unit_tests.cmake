@@ -43,6 +43,7 @@ nudge_add_test(unattended_campaign fault_campaign ARGUMENTS --unattended --seeds
 nudge_add_test(rack_campaign fault_campaign ARGUMENTS --nodes-per-rack 2 --first-seed 1000 --seeds 100 --timeout 600)
 nudge_add_test(late_nodes_campaign fault_campaign ARGUMENTS --late-nodes --first-seed 2000 --seeds 150 --timeout 600)
 nudge_add_test(stall_campaign fault_campaign ARGUMENTS --stalls --first-seed 2000 --seeds 100 --timeout 600)
+nudge_add_test(diskless_campaign fault_campaign ARGUMENTS --diskless --marked-steps --seeds 100 --timeout 600)
 nudge_add_test(recover_after_drain_and_finish fault_campaign ARGUMENTS --nodes-per-rack 2 --first-seed 1088 --seeds 1)
 nudge_add_test(recover_after_drains fault_campaign ARGUMENTS --stalls --first-seed 10060 --seeds 1)
 nudge_add_test(marked_steps_campaign fault_campaign ARGUMENTS --marked-steps --seeds 150 --timeout 600)

@@ -93,6 +93,7 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [commit-pipeline](commit-pipeline.md): the roofline of a commit, and a design that overlaps it with the next step.
 - [commit-costs](commit-costs.md): the CPU time of a committed byte.
 - [disk-queues](disk-queues.md): several disk queues, and prompt deletion.
+- [retention-in-memory](retention-in-memory.md): extra checkpoints and backpressure where nothing can be spilled.
 - [diskless-hosts](diskless-hosts.md): data directories in RAM.
 - [compression](compression.md): compressing the copies.
 - [chunk-identity](chunk-identity.md): why an equal hash does not count as equal bytes.

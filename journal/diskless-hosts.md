@@ -22,7 +22,7 @@ The list of kept steps is irregular now, and grows by one number per interval, i
 ## Memory
 
 The design refused a run without `--keep-last`. That would break every short run on a machine whose `/tmp` is a tmpfs, and the disk forecast already warns. It also made `SpillFiles` report congestion, but only a commit
-releases retained messages, and a congested node computes none. So they simply stay in the process.
+releases retained messages, and a congested node computes none. So they stayed in the process, until [extra checkpoints](retention-in-memory.md) bounded them.
 
 The default budget divides the memory by `3 + 3 * (keep_last + 4)`: a segment holds up to 3 steps, and about 2 are uncommitted. That is a count, not a measurement. A `node` that resumes without naming `--keep-last` computes its
 budget before it has read the stored value, and takes 0.

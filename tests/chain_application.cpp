@@ -86,11 +86,21 @@ class ChainApplication final : public Application {
     const std::uint64_t value = view_as<std::uint64_t>(task.read_block(0, kValueRange))[0];
     if (has_next_patch(stage)) {
       const MutableBytes payload = task.send(stage.patch + 1, stage.stage_index, get_parameter("message_bytes"));
-      std::ranges::fill(view_as<std::uint64_t>(payload), value);
+      fill_words(view_as<std::uint64_t>(payload), value);
     }
     if (has_reductions()) {
-      task.contribute(stage.stage_index,
-                      std::vector(get_parameter("reduced_value_count"), static_cast<double>(value % 1000)));
+      std::vector<std::uint64_t> words(get_parameter("reduced_value_count"));
+      fill_words(words, value % 1000);
+      task.contribute(stage.stage_index, std::vector<double>(words.begin(), words.end()));
+    }
+  }
+
+  /// With has_random_inputs the words are incompressible.
+  void fill_words(std::span<std::uint64_t> words, std::uint64_t value) const {
+    if (get_parameter("has_random_inputs") == 0) return void(std::ranges::fill(words, value));
+    for (std::uint64_t& word : words) {
+      value = 6364136223846793005U * value + 1;
+      word = (value ^ (value >> 32U)) >> 1U;
     }
   }
 
@@ -128,7 +138,7 @@ class ChainApplication final : public Application {
       {"large_patch_count", 0}, {"large_patch_bytes", 0}, {"message_bytes", 8}, {"reduced_value_count", 0},
       {"initializer_ms", 0},    {"last_task_us", 0},      {"has_traps", 0},     {"zero_division_step", 0},
       {"has_sse_traps", 0},     {"has_backlog", 0},       {"written_bytes", 8}, {"random_bit_count", 64},
-      {"has_equal_patches", 0}};
+      {"has_equal_patches", 0}, {"has_random_inputs", 0}};
 };
 
 }  // namespace

@@ -33,6 +33,7 @@ struct CampaignOptions {
   bool has_archive = false;
   bool has_late_nodes = false;
   bool has_stalls = false;
+  bool is_diskless = false;
   std::size_t nodes_per_rack = 0;
 };
 
@@ -55,6 +56,12 @@ int run_seed(const CampaignOptions& options, std::uint64_t seed) {
   scenario.simulation.cluster.nodes_per_rack = options.nodes_per_rack;
   if (options.has_late_nodes) scenario.simulation.cluster.node.policy = kDefaultPolicyName;
   if (options.has_stalls) scenario.simulation.cluster.simulator.profile.host_stalls = draw_host_stall_profile(seed);
+  if (options.is_diskless) {
+    ClusterOptions& cluster = scenario.simulation.cluster;
+    cluster.machine.is_diskless = true;
+    cluster.node.resident_traffic_bytes = 1;
+    cluster.node.max_checkpoint_interval = kDefaultMaxCheckpointInterval;
+  }
   FaultOptions& faults = scenario.simulation.faults;
   faults.fault_count = options.fault_count.value_or(faults.fault_count);
   if (!options.fault_names.empty()) faults.kinds.clear();
@@ -132,6 +139,7 @@ int main(int argc, char** argv) {
   parser.add_flag("--late-nodes", options.has_late_nodes, "Changes the late and degraded nodes after most commits");
   parser.add_flag("--stalls", options.has_stalls,
                   "Gives the machines of every scenario persistent, uneven host stalls");
+  parser.add_flag("--diskless", options.is_diskless, "No node can spill, so retained messages cause checkpoints");
   parser.add_option("--nodes-per-rack", options.nodes_per_rack, "Puts the hosts of every scenario into racks");
   parser.add_flag("--turnover", options.has_turnover, "Long histories in which replaced machines return")
       ->excludes("--fault-count", "--fault-kinds");

@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
+import signal
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -109,7 +111,6 @@ def test_nothing_spills_to_a_directory_in_ram(processes: ProcessGroup, memory_di
 
 
 @pytest.mark.memory_bound
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint follows from the retained bytes")
 def test_memory_bound_holds_with_rare_commits_in_ram(memory_directory: Path, tmp_path: Path) -> None:
     """The patches have almost no state, and send 250 MiB of messages in 100 steps."""
     path = tmp_path / "input.txt"
@@ -120,7 +121,6 @@ def test_memory_bound_holds_with_rare_commits_in_ram(memory_directory: Path, tmp
 
 
 @pytest.mark.memory_bound
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="early messages are neither spilled nor limited in RAM")
 def test_memory_bound_holds_with_early_messages_in_ram(memory_directory: Path, tmp_path: Path) -> None:
     """The last patch falls 250 MiB of messages behind, although every step is committed."""
     path = tmp_path / "input.txt"
@@ -128,6 +128,49 @@ def test_memory_bound_holds_with_early_messages_in_ram(memory_directory: Path, t
     run_program("chain_application", "run", path, "--scale", 1, "--nodes", 3, "--policy", "none", "--data-dir",
                 memory_directory / "data", "--report", tmp_path / "report.json")
     assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 150 << 20
+
+
+def measure_random_chain_bytes(directory: Path, data_directory: Path, commit_interval: int, **parameters: int) -> int:
+    """Returns the peak of a run whose messages and reductions are incompressible, and checks its digests."""
+    path = directory / "input.txt"
+    path.write_text("".join(f"{name} {value}\n" for name, value in {**parameters, "has_random_inputs": 1}.items()))
+    options = [path, "--scale", 1, "--commit-interval", commit_interval]
+    run = run_program("chain_application", "run", *options, "--nodes", 3, "--policy", "none", "--data-dir",
+                      data_directory, "--report", directory / "report.json")
+    assert run.stdout == run_program("chain_application", "reference", *options).stdout
+    return int(json.loads((directory / "report.json").read_text())["peak_rss_bytes_max"])
+
+
+@pytest.mark.memory_bound
+@pytest.mark.parametrize("commit_interval, parameters", [
+    pytest.param(256, {"step_count": 100, "round_count": 40, "message_bytes": 65536}, id="retained_messages"),
+    pytest.param(256, {"step_count": 100, "round_count": 10, "reduced_value_count": 32768}, id="reductions"),
+    pytest.param(1, {"step_count": 10, "round_count": 300, "message_bytes": 65536, "last_task_us": 1000},
+                 id="early_messages")])
+def test_memory_bound_holds_with_incompressible_inputs_in_ram(memory_directory: Path, tmp_path: Path,
+                                                              commit_interval: int, parameters: dict[str, int]) -> None:
+    assert measure_random_chain_bytes(tmp_path, memory_directory / "data", commit_interval, **parameters) < 150 << 20
+
+
+@pytest.mark.memory_bound
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint can release the messages within a step")
+def test_memory_bound_holds_with_one_long_step_in_ram(memory_directory: Path, tmp_path: Path) -> None:
+    assert measure_random_chain_bytes(tmp_path, memory_directory / "data", 1, step_count=1, round_count=3000,
+                                      message_bytes=65536) < 150 << 20
+
+
+def test_recovery_reads_compressed_inputs_in_ram(processes: ProcessGroup, memory_directory: Path,
+                                                 tmp_path: Path) -> None:
+    """Each step sends 60 MiB between two nodes, and has results of 30 MiB."""
+    path = tmp_path / "input.txt"
+    path.write_text("step_count 3\npatch_count 8\nround_count 240\nmessage_bytes 262144\nreduced_value_count 16384\n")
+    directory = memory_directory / "data"
+    run = processes.start_process(BINARY_DIRECTORY / "chain_application", "run", path, "--scale", 1, "--nodes", 4,
+                                  "--commit-interval", 3, "--policy", "none", "--data-dir", directory)
+    run.wait_for_output(lambda: any(directory.glob("*/*.segment")), "a node has finished a stored step")
+    os.kill(json.loads((directory / "cluster.json").read_text())["nodes"][1]["pid"], signal.SIGKILL)
+    assert run.wait_for_exit() == run_program("chain_application", "reference", path, "--scale", 1,
+                                              "--commit-interval", 3).stdout.splitlines()
 
 
 def test_segments_stay_small_with_mostly_unchanged_patches(processes: ProcessGroup, memory_directory: Path,

@@ -69,9 +69,10 @@ def test_memory_stays_bounded_in_a_recovery_from_spilled_messages(
     assert report["peak_rss_bytes_max"] < 100 << 20
 
 
-def start_run_with_spill_fault(processes: ProcessGroup, create_unwritable_file: Callable[[Path], None]) -> LocalCluster:
+def start_run_with_spill_fault(processes: ProcessGroup, create_unwritable_file: Callable[[Path], None],
+                               step_count: int = 1) -> LocalCluster:
     """Each node sends over 200 MiB, and node 1 cannot write its spill files."""
-    cluster = start_run(processes, 1, 500)
+    cluster = start_run(processes, step_count, 500 // step_count)
     cluster.run.wait_for_output(lambda: len(list_files(cluster, 1, "messages-*")) > 0, "node 1 has spilled")
     cluster.signal_node(1, signal.SIGSTOP)
     for index in range(500):
@@ -97,9 +98,15 @@ def test_memory_stays_bounded_if_spill_files_cannot_be_written(
 
 
 @pytest.mark.memory_bound
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="messages that do not fit on the disk stay in memory")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint can release the messages within a step")
 def test_memory_stays_bounded_without_space_for_spill_files(processes: ProcessGroup, tmp_path: Path) -> None:
     start_run_with_spill_fault(processes, lambda path: path.symlink_to("/dev/full")).run.wait_for_exit()
+    assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 100 << 20
+
+
+@pytest.mark.memory_bound
+def test_checkpoints_bound_the_memory_without_space_for_spill_files(processes: ProcessGroup, tmp_path: Path) -> None:
+    check_digest(start_run_with_spill_fault(processes, lambda path: path.symlink_to("/dev/full"), 100), 100)
     assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 100 << 20
 
 

@@ -74,6 +74,8 @@ class Reducer {
   }
   /// The number of times that new results have come from the root. Each ends a wait of all nodes.
   [[nodiscard]] std::uint64_t get_broadcast_count() const { return broadcast_count_; }
+  /// Of the results with Lifetime::kStep that have no spill file.
+  [[nodiscard]] std::uint64_t get_resident_bytes() const { return step_results_.get_unspilled_bytes(); }
   /// Starts to read the result, and returns true, if it is spilled.
   [[nodiscard]] bool load_result(ReductionKey key) { return step_results_.load_value(key); }
 

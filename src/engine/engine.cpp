@@ -24,7 +24,9 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                       RecordCompressor(context.application)},
       core_(context.application, *this, context.counters, context.platform.executor.get_worker_count(),
             base_light_task_time),
-      spill_files_(context.platform, [this] { context_.platform.executor.wake_worker(); }),
+      spill_files_(
+          context.platform, [this] { context_.platform.executor.wake_worker(); },
+          [this] { return count_unspilled_bytes() > get_unspilled_limit(); }),
       reducer_(context.platform, context.messenger, spill_files_, context.resident_traffic_bytes,
                {.is_locally_complete =
                     [this](ReductionKey key) {
@@ -50,6 +52,8 @@ Engine::Engine(const EngineContext& context, Duration base_light_task_time)
                                                 std::nullopt, peer, batch_index);
                    }}),
       window_(context, reducer_),
+      checkpoint_scheduler_(context, {.suspend_steps = [this] { return suspend_steps(); },
+                                      .on_checkpoints = std::bind_front(&Engine::apply_extra_checkpoints, this)}),
       effect_timer_(context.platform.clock,
                     [this] {
                       has_unreported_progress_ = true;
@@ -76,6 +80,7 @@ void Engine::on_view(const ViewPointer& view) {
   reducer_.on_view(*view);
   router_.on_view(view);
   window_.set_gate(router_.get_known_step());
+  checkpoint_scheduler_.on_view(*view);
   open_window();
   schedule_effects();
 }
@@ -98,6 +103,7 @@ void Engine::on_commit(const CommitRecord& commit) {
     const SafePoint safe_point = core_.enter_safe_point();
     router_.drop_maps_through(commit.step);
     core_.drop_steps_through(safe_point, commit.step);
+    limit_unspilled_bytes();
     open_window();
   }
   report_step_failure_if_due();
@@ -112,6 +118,41 @@ void Engine::open_window() {
   check_node_lock();
   core_.open_steps({window_.get_limit(), sampler_.get_step(), window_.get_final_step()});
   wake_workers();
+}
+
+std::uint64_t Engine::count_unspilled_bytes() const {
+  return router_.get_resident_bytes() + reducer_.get_resident_bytes() + spill_files_.get_compressed_bytes();
+}
+
+void Engine::limit_unspilled_bytes() {
+  const std::uint64_t size_bytes = spill_files_.is_unavailable() ? count_unspilled_bytes() : 0;
+  const std::uint64_t limit_bytes = get_unspilled_limit();
+  window_.set_memory_congestion(size_bytes > limit_bytes);
+  // The other half is for the steps that are computed until the checkpoint is stored.
+  if (size_bytes <= limit_bytes / 2) return;
+  const Step durable_step = window_.get_committed_step();
+  if (window_.get_commit_step(durable_step + 1) > core_.get_reserved_step() + 1)
+    checkpoint_scheduler_.request_checkpoint(durable_step);
+}
+
+Step Engine::suspend_steps() {
+  const SafePoint safe_point = core_.enter_safe_point();
+  const Step last_step = window_.get_suspension().value_or(core_.get_reserved_step());
+  window_.set_suspension(last_step);
+  open_window();
+  return last_step;
+}
+
+void Engine::apply_extra_checkpoints(const ExtraCheckpoints& checkpoints, bool ends_suspension) {
+  const SafePoint safe_point = core_.enter_safe_point();
+  // That takes a restart of the log from a copy that lacks an entry, or that has an epoch without this node.
+  if (!window_.add_extra_checkpoints(checkpoints, window_.get_suspension().value_or(core_.get_reserved_step()))) {
+    context_.platform.process.log(LogLevel::kWarning, "restarting: the log has other checkpoints than this node");
+    has_failed_ = was_stopped_ = true;
+    return context_.platform.process.restart();
+  }
+  if (ends_suspension) window_.set_suspension(std::nullopt);
+  open_window();
 }
 
 void Engine::fail_run(const std::string& reason) {

@@ -31,6 +31,7 @@ class Engine final : private EngineQueries {
   /// must get the view in the same SafePoint.
   void on_view(const ViewPointer& view);
   void on_commit(const CommitRecord& commit);
+  void on_status_change() { checkpoint_scheduler_.on_status_change(); }
   /// Sends the waiting activations whose owners `table` names to them, and starts the own ones.
   void set_tile_table(TileTable table);
   void on_recovery_complete();
@@ -107,6 +108,16 @@ class Engine final : private EngineQueries {
   /// Returns the oldest live step, once the ledgers have been applied that hold anything of the steps before it.
   Step collect_finished_steps();
   void report_step_failure_if_due();
+  /// Of the retained messages, the backlog and the results of Lifetime::kStep reductions, as far as they are in memory.
+  [[nodiscard]] std::uint64_t count_unspilled_bytes() const;
+  /// Beyond this, the node compresses what it cannot spill, and computes only up to the next stored step.
+  [[nodiscard]] std::uint64_t get_unspilled_limit() const {
+    return context_.resident_traffic_bytes * 5 / 2 + get_table().get_live_bytes();
+  }
+  /// Applies backpressure and requests a checkpoint, if the node cannot spill and holds too much.
+  void limit_unspilled_bytes();
+  [[nodiscard]] Step suspend_steps();
+  void apply_extra_checkpoints(const ExtraCheckpoints& checkpoints, bool ends_suspension);
   /// Tells storage, the router and the sampler which steps are finished here.
   void report_progress();
   /// True while the copies of the steps before `oldest_step` wait for this node's contribution to `awaited_key_`.
@@ -145,6 +156,7 @@ class Engine final : private EngineQueries {
   Reducer reducer_;
   Router router_;
   StepWindow window_;
+  CheckpointScheduler checkpoint_scheduler_;
   TaskLender* lender_ = nullptr;
   LoadSampler sampler_;
   std::optional<StepFailure> step_failure_;

@@ -18,6 +18,7 @@ void Engine::apply_ledger(WorkerState& worker) {
   if (has_unreported_progress_) collect_finished_steps();
   if (std::exchange(announced_step_, context_.counters.computed_step) != context_.counters.computed_step)
     lender_->on_computed_step();
+  limit_unspilled_bytes();
   core_.open_steps({window_.get_limit(), sampler_.get_step(), window_.get_final_step()});
   if (!std::exchange(has_unreported_progress_, false)) return;
   reducer_.forward_partials();

@@ -13,13 +13,13 @@ void StepWindow::on_view() {
 
 void StepWindow::on_commit(Step step) {
   committed_step_ = step;
-  stored_steps_.drop_marks_through(step);
+  stored_steps_.drop_added_steps_through(step);
   pending_commits_.erase(pending_commits_.begin(), pending_commits_.upper_bound(step));
 }
 
 Step StepWindow::get_storage_limit() const {
   const Step next_commit_step = get_commit_step(committed_step_ + 1);
-  if (context_.storage.is_congested()) return next_commit_step;
+  if (context_.storage.is_congested() || is_memory_congested_) return next_commit_step;
   return next_commit_step + stored_steps_.get_interval() + kExtraWindowSteps;
 }
 
@@ -68,11 +68,26 @@ void StepWindow::add_reduction_keys(Step step, const std::vector<ReductionKey>& 
   if (!commit.reduction_keys) commit.reduction_keys = keys;
 }
 
-void StepWindow::add_marked_step(Step step) {
-  if (step <= committed_step_ || stored_steps_.is_marked(step)) return;
+bool StepWindow::add_extra_checkpoints(const ExtraCheckpoints& checkpoints, Step last_begun_step) {
+  for (const auto& [step, kind] : stored_steps_.get_added_steps()) {
+    if (kind == StoredStepKind::kExtraCheckpoint && step > checkpoints.base_step && !checkpoints.steps.contains(step))
+      return false;
+  }
+  scheduled_steps_.drop_added_steps_through(committed_step_);
+  for (const Step step : checkpoints.steps) {
+    if (step <= committed_step_ || step >= get_final_step()) continue;
+    if (step <= last_begun_step && !is_stored(step)) return false;
+    scheduled_steps_.add_step(step, StoredStepKind::kExtraCheckpoint);
+    add_stored_step(step, StoredStepKind::kExtraCheckpoint);
+  }
+  return true;
+}
+
+void StepWindow::add_stored_step(Step step, StoredStepKind kind) {
+  if (step <= committed_step_) return;
   const auto divided = pending_commits_.find(get_commit_step(step));
-  stored_steps_.add_marked_step(step);
-  context_.storage.add_marked_step(step);
+  if (!stored_steps_.add_step(step, kind)) return;
+  context_.storage.add_stored_step(step, kind);
   if (divided == pending_commits_.end() || divided->first == step) return;
   PendingCommit& later = divided->second;
   PendingCommit& commit = pending_commits_[step];

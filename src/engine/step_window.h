@@ -4,6 +4,7 @@
 #include <map>
 
 #include "collective/reducer.h"
+#include "engine/checkpoint_scheduler.h"
 #include "engine/engine_context.h"
 #include "engine/visit_batch.h"
 
@@ -19,6 +20,11 @@ class StepWindow {
   void set_gate(Step step) { gate_step_ = step; }
   /// Neither `step` nor a later one starts any more.
   void set_failed_step(Step step) { failed_step_ = step; }
+  /// No step after `last_step` starts, for the CheckpointScheduler.
+  void set_suspension(std::optional<Step> last_step) { last_unsuspended_step_ = last_step; }
+  [[nodiscard]] std::optional<Step> get_suspension() const { return last_unsuspended_step_; }
+  /// While it is set, the node computes only up to the next stored step, which releases what it has retained.
+  void set_memory_congestion(bool is_congested) { is_memory_congested_ = is_congested; }
 
   [[nodiscard]] Step get_committed_step() const { return committed_step_; }
   [[nodiscard]] Step get_final_step() const { return settings_.final_step; }
@@ -30,7 +36,8 @@ class StepWindow {
   /// The last step that the commit lag allows. The oldest uncommitted step is always allowed.
   [[nodiscard]] Step get_storage_limit() const;
   [[nodiscard]] Step get_limit() const {
-    return std::min({get_storage_limit(), gate_step_, failed_step_ - 1, reducer_.find_step_limit()});
+    return std::min({get_storage_limit(), gate_step_, failed_step_ - 1, reducer_.find_step_limit(),
+                     last_unsuspended_step_.value_or(kMaxStep)});
   }
   /// True if all stored steps before `step` are committed.
   [[nodiscard]] bool is_committed_before(Step step) const { return get_previous_commit_step(step) == committed_step_; }
@@ -46,7 +53,9 @@ class StepWindow {
   /// For every activation that finishes a stored step. Ignores others.
   void add_reduction_keys(Step step, const std::vector<ReductionKey>& keys);
   /// The application has marked `step`, so it is a commit step. May be repeated.
-  void add_marked_step(Step step);
+  void add_marked_step(Step step) { add_stored_step(step, StoredStepKind::kMarked); }
+  /// In a SafePoint. Returns false if they contradict what has run up to `last_begun_step`.
+  [[nodiscard]] bool add_extra_checkpoints(const ExtraCheckpoints& checkpoints, Step last_begun_step);
   /// Tells storage of the steps of which no activation is live.
   void report_steps_before(Step oldest_live_step);
 
@@ -61,6 +70,7 @@ class StepWindow {
     bool is_reported = true;
   };
 
+  void add_stored_step(Step step, StoredStepKind kind);
   [[nodiscard]] Step get_previous_commit_step(Step step) const;
   [[nodiscard]] std::optional<std::vector<ReductionResult>> find_commit_reductions(PendingCommit& commit) const;
 
@@ -68,11 +78,13 @@ class StepWindow {
   const Reducer& reducer_;
   RunSettings settings_;
   StoredSteps stored_steps_;
-  StoredSteps scheduled_steps_;                    ///< As `stored_steps_` at the start of the epoch.
+  StoredSteps scheduled_steps_;                    ///< As `stored_steps_`, without the marks of this epoch.
   std::map<Step, PendingCommit> pending_commits_;  ///< By stored step.
   Step committed_step_;
   Step gate_step_;
   Step failed_step_ = kMaxStep;
+  std::optional<Step> last_unsuspended_step_;
+  bool is_memory_congested_ = false;
 };
 
 }  // namespace nudge

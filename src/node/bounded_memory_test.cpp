@@ -151,7 +151,8 @@ TEST(SpilledMessages, OneUnwritableFileDoesNotFailTheDisk) {
   const Platform platform = machine.get_platform();
   SpillFiles files(platform, [] {});
   bool is_written = false;
-  files.write_file([] { return encode(1); }, [&](SpillFiles::File) { is_written = true; });
+  files.write_file(
+      1, [] { return encode(1); }, [&](SpillFiles::File) { is_written = true; });
   run.get_simulator().run_for(2 * kDiskStallTimeout);
   EXPECT_TRUE(is_written);
   EXPECT_FALSE(files.has_failed_disk());
@@ -181,6 +182,43 @@ TEST(SpilledMessages, NewEpochDoesNotRepeatDeliveredMessages) {
   run.finish_run();
   // Repeating all retained messages doubles the bytes.
   EXPECT_LT(run.count_routed_bytes(), undisturbed_run.count_routed_bytes() * 11 / 10);
+}
+
+SimulationOptions create_diskless_options(std::uint64_t seed) {
+  SimulationOptions options = DistantCommitRun::create_options(seed);
+  options.cluster.machine.is_diskless = true;
+  options.cluster.node.resident_traffic_bytes = 4096;
+  options.cluster.node.max_checkpoint_interval = 40;
+  return options;
+}
+
+TEST(ExtraCheckpoints, ReleaseWhatCannotBeSpilledAndSurvivorsContinue) {
+  DistantCommitRun run(create_diskless_options(5));
+  ASSERT_TRUE(run.wait_for_checkpoint({20}));
+  EXPECT_TRUE(run.finish_without_last_machine());
+}
+
+TEST(ExtraCheckpoints, FollowFromOneDiskWithoutSpace) {
+  SimulationOptions options = create_diskless_options(6);
+  options.cluster.machine.is_diskless = false;
+  DistantCommitRun run(options);
+  run.get_simulator().get_machine(3).get_volume().intercept_write = [](const std::string& name, std::uint64_t,
+                                                                       BufferChain&) {
+    return name.ends_with(kScratchExtension) ? std::make_error_code(std::errc::no_space_on_device) : std::error_code();
+  };
+  ASSERT_TRUE(run.wait_for_checkpoint({20}));
+  EXPECT_TRUE(run.finish_without_last_machine());
+}
+
+TEST(ExtraCheckpoints, MatchTheReferenceUnderFaults) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    SimulationOptions options = create_diskless_options(seed);
+    options.cluster.node.policy = std::array{"tiles", "shuffle", "none"}[seed % 3];
+    options.cluster.machine.worker_count = 1 + seed % 2;
+    options.faults.fault_count = 4;
+    DistantCommitRun(options).finish_run();
+  }
 }
 
 TEST(BoundedMemory, MatchesTheReferenceUnderFaults) {

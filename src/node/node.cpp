@@ -201,6 +201,7 @@ class Node::Components final : public ControlObserver {
     const bool restores_last_step = platform.archive != nullptr && control->get_recovery_point().recomputation;
     dispatcher.set_halted((state == RunState::kFinished && !restores_last_step) || state == RunState::kFailed);
     dispatcher.set_paused(state == RunState::kPaused || state == RunState::kRecovering);
+    if (!is_evicted) engine.on_status_change();
     storage->on_status_change();
     fatal_tasks.on_status_change();
     for (NodeObserver* observer : observers) observer->on_status_change();

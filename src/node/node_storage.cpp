@@ -66,7 +66,7 @@ class NodeStorage final : public Storage {
     context_.tree = find_tree_position(*view, context_.messenger.get_self());
     advance_committed_step(view->get_base_step());
     StoredSteps stored_steps(context_.control.get_settings(), max_checkpoint_interval_, recomputation_);
-    stored_steps.copy_marked_steps(context_.stored_steps);
+    stored_steps.copy_added_steps(context_.stored_steps);
     context_.stored_steps = std::move(stored_steps);
     quarantine_.on_view();
     pruner_.on_view();
@@ -119,9 +119,9 @@ class NodeStorage final : public Storage {
 
   [[nodiscard]] StoredSteps get_stored_steps() const override { return context_.stored_steps; }
 
-  void add_marked_step(Step step) override {
+  void add_stored_step(Step step, StoredStepKind kind) override {
     const Step former_commit_step = context_.stored_steps.find_next(step - 1);
-    context_.stored_steps.add_marked_step(step);
+    context_.stored_steps.add_step(step, kind);
     reporter_.split_commit(step, former_commit_step);
     progress_timer_.start_unless_pending({});
   }
@@ -198,12 +198,11 @@ class NodeStorage final : public Storage {
   }
 
   void release_durable_steps() {
-    context_.stored_steps.drop_marks_through(context_.durable_step);
+    context_.stored_steps.drop_added_steps_through(context_.durable_step);
     writer_.on_commit();
     if (is_congested_) progress_timer_.start_unless_pending({});
     reporter_.on_commit();
-    if (context_.stored_steps.get_interval() < context_.control.get_settings().commit_interval)
-      store_.delete_dropped_segments();
+    if (context_.control.get_settings().commit_interval > 1) store_.delete_dropped_segments();
   }
 
   void flush_records(Step step) {

@@ -5,17 +5,20 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/lz4_block.h"
 #include "platform/aligned_buffer.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::size_t kMaxUnfinishedSpillCount = 8;
+/// Bounds the time that is spent on incompressible messages, under the node lock.
+constexpr std::size_t kSkippedCompressionCount = 7;
 constexpr Duration kSpillWriteRetryInterval = std::chrono::seconds(1);
 constexpr Duration kSpillReadPollInterval = std::chrono::seconds(1);
 
-std::string format_spill_name(std::size_t file_index) {
-  return fmt::format("messages-{}{}", file_index, kScratchExtension);
+std::string format_spill_name(SpillFiles::File file) {
+  return fmt::format("messages-{}{}", file.index, kScratchExtension);
 }
 
 /// The serial is the seed of the checksum, so the former content of a reused file is never accepted.
@@ -42,41 +45,65 @@ std::optional<Buffer> decode_spill_file(const BufferChain& file, std::uint64_t s
 
 }  // namespace
 
-SpillFiles::SpillFiles(const Platform& platform, std::function<void()> on_congestion_end)
+SpillFiles::SpillFiles(const Platform& platform, std::function<void()> on_congestion_end,
+                       std::function<bool()> is_memory_short)
     : platform_(platform),
       on_congestion_end_(std::move(on_congestion_end)),
+      is_memory_short_(std::move(is_memory_short)),
+      is_in_memory_(platform.disk.get_file_system_info().is_in_memory),
       stall_timer_(platform.clock, [this] { mark_disk_as_failed(); }),
       read_timer_(platform.clock, [this] { check_unfinished_reads(); }) {}
 
-void SpillFiles::write_file(std::function<BufferChain()> encode_body, std::function<void(File)> on_written) {
-  if (has_failed_disk_) return;
-  // A file would take as much memory as it frees, and cost two copies.
-  if (platform_.disk.get_file_system_info().is_in_memory) return;
+void SpillFiles::write_file(std::uint64_t resident_bytes, std::function<BufferChain()> encode_body,
+                            std::function<void(File)> on_written) {
+  const Write write{resident_bytes, std::move(encode_body), std::move(on_written)};
+  // In RAM, a file would take as much memory as it frees, and cost two copies.
+  if (has_failed_disk_ || is_in_memory_) return compress_file(write);
   const std::optional<File> file = acquire_file();
-  if (!file) return warn_of_failed_write("half of the free disk space is used");
+  if (!file) return handle_lack_of_space(write, "half of the free disk space is used");
   if (unfinished_write_count_++ == 0) stall_timer_.start(kDiskStallTimeout);
-  start_write(*file, std::move(encode_body), std::move(on_written));
+  start_write(*file, write);
 }
 
-void SpillFiles::start_write(File file, std::function<BufferChain()> encode_body,
-                             std::function<void(File)> on_written) {
-  const auto encode_file = [encode_body, file] { return encode_spill_file(encode_body(), file.serial); };
-  platform_.disk.write_scratch(
-      format_spill_name(file.index), encode_file,
-      [this, file, encode_body = std::move(encode_body), on_written = std::move(on_written)](std::error_code error) {
-        if (error && classify_disk_error(error) != DiskErrorKind::kNoSpace) {
-          platform_.clock.start_timer(kSpillWriteRetryInterval,
-                                      [=, this] { start_write(replace_file(file), encode_body, on_written); });
-          return;
-        }
-        if (error) {
-          release_file(file);
-          warn_of_failed_write(error.message());
-        } else {
-          on_written(file);
-        }
-        finish_write();
-      });
+void SpillFiles::start_write(File file, const Write& write) {
+  const auto encode_file = [encode_body = write.encode_body, file] {
+    return encode_spill_file(encode_body(), file.serial);
+  };
+  platform_.disk.write_scratch(format_spill_name(file), encode_file, [this, file, write](std::error_code error) {
+    if (error && classify_disk_error(error) != DiskErrorKind::kNoSpace) {
+      platform_.clock.start_timer(kSpillWriteRetryInterval, [=, this] { start_write(replace_file(file), write); });
+      return;
+    }
+    if (error) {
+      release_file(file);
+      handle_lack_of_space(write, error.message());
+    } else {
+      lacks_space_ = false;
+      write.on_written(file);
+    }
+    finish_write();
+  });
+}
+
+void SpillFiles::compress_file(const Write& write) {
+  if (!is_memory_short_()) return;
+  if (skipped_compression_count_ > 0) return void(--skipped_compression_count_);
+  const Buffer body = flatten_chain(write.encode_body());
+  const std::optional<Buffer> block = compress_lz4_block(body.get_bytes());
+  const ConstBytes bytes = (block ? *block : body).get_bytes();
+  if (bytes.size() > write.resident_bytes / 2) return void(skipped_compression_count_ = kSkippedCompressionCount);
+  const File file{.serial = ++last_serial_, .is_in_memory = true};
+  // `block` is a slice of an allocation of the body's size.
+  compressed_files_[file.serial] = {Buffer::copy_from(bytes), block ? body.size() : 0};
+  compressed_bytes_ += bytes.size();
+  write.on_written(file);
+}
+
+std::optional<Buffer> SpillFiles::decompress_file(File file) const {
+  const auto found = compressed_files_.find(file.serial);
+  if (found == compressed_files_.end()) return std::nullopt;
+  const auto& [block, body_bytes] = found->second;
+  return body_bytes == 0 ? block : decompress_lz4_block(block.get_bytes(), body_bytes);
 }
 
 void SpillFiles::finish_write() {
@@ -96,13 +123,20 @@ void SpillFiles::mark_disk_as_failed() {
 
 void SpillFiles::read_file(File file, const std::function<void(const std::optional<Buffer>&)>& on_read) {
   ++unfinished_read_count_;
+  if (file.is_in_memory) {
+    platform_.clock.start_timer({}, [this, file, on_read] {
+      --unfinished_read_count_;
+      on_read(decompress_file(file));
+    });
+    return;
+  }
   read_timer_.start_unless_pending(kSpillReadPollInterval);
   start_read(file, on_read, 0);
 }
 
 void SpillFiles::start_read(File file, const std::function<void(const std::optional<Buffer>&)>& on_read,
                             int error_count) {
-  const std::string name = format_spill_name(file.index);
+  const std::string name = format_spill_name(file);
   platform_.disk.read(
       name, 0, std::numeric_limits<std::int64_t>::max(), [=, this](std::error_code error, const Buffer& bytes) {
         // A restart costs this node's work and its place among the voters, so errors that may end are awaited first.
@@ -154,6 +188,7 @@ SpillFiles::File SpillFiles::replace_file(File failed_file) {
 }
 
 void SpillFiles::release_file(File file) {
+  if (file.is_in_memory) return void(compressed_bytes_ -= compressed_files_.extract(file.serial).mapped().block.size());
   serials_[file.index] = 0;
   unused_indices_.push_back(file.index);
 }
@@ -171,11 +206,13 @@ void SpillFiles::end_congestion() {
   on_congestion_end_();
 }
 
-void SpillFiles::warn_of_failed_write(const std::string& cause) {
+void SpillFiles::handle_lack_of_space(const Write& write, const std::string& cause) {
+  lacks_space_ = true;
+  compress_file(write);
   if (std::exchange(has_warned_, true)) return;
   platform_.process.log(LogLevel::kWarning,
-                        fmt::format("the messages since the last commit stay in memory, because they cannot be written "
-                                    "to the data directory: {}. A smaller --commit-interval retains fewer",
+                        fmt::format("retained messages stay in memory, because they cannot be written to the data "
+                                    "directory: {}. This node requests checkpoints to release them",
                                     cause));
 }
 

@@ -42,12 +42,15 @@ class SpillMap {
     const std::uint64_t value_bytes = 2 * sizeof(Value) + payload_bytes;
     part.size_bytes += value_bytes;
     size_bytes_ += value_bytes;
+    unspilled_bytes_ += value_bytes;
     if (part.size_bytes >= base_resident_bytes_ / kPartsPerBase) close_open_part();
   }
 
   [[nodiscard]] bool is_empty() const { return locations_.empty() && packed_locations_.is_empty(); }
   /// Of the parts that have a value, spilled or not.
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
+  /// Of those without a file.
+  [[nodiscard]] std::uint64_t get_unspilled_bytes() const { return unspilled_bytes_; }
   [[nodiscard]] bool contains(const Key& key) const { return find_location(key).has_value(); }
   /// Null if `key` is absent or spilled. Valid until the map changes.
   [[nodiscard]] const Value* find_resident(const Key& key) const {
@@ -160,12 +163,14 @@ class SpillMap {
     unwritten_parts_.push_part(open_serial_, parts_.at(open_serial_).size_bytes);
     ++open_serial_;
     while (const auto serial = unwritten_parts_.pop_excess_part(base_resident_bytes_ / 4)) {
-      files_.write_file([values = parts_.at(*serial).values] { return encode_part(*values); },
-                        [this, serial = *serial](SpillFiles::File file) {
-                          if (!has_part(serial)) return files_.release_file(file);
-                          parts_.at(serial).file = file;
-                          parts_.at(serial).values = nullptr;
-                        });
+      files_.write_file(
+          parts_.at(*serial).size_bytes, [values = parts_.at(*serial).values] { return encode_part(*values); },
+          [this, serial = *serial](SpillFiles::File file) {
+            if (!has_part(serial)) return files_.release_file(file);
+            parts_.at(serial).file = file;
+            unspilled_bytes_ -= parts_.at(serial).size_bytes;
+            parts_.at(serial).values = nullptr;
+          });
     }
   }
 
@@ -187,6 +192,7 @@ class SpillMap {
     if (part.file) files_.release_file(*part.file);
     (part.file ? cached_parts_ : unwritten_parts_).erase_part(serial);
     size_bytes_ -= part.size_bytes;
+    if (!part.file) unspilled_bytes_ -= part.size_bytes;
     parts_.erase(serial);
   }
 
@@ -198,6 +204,7 @@ class SpillMap {
   std::map<std::uint32_t, Part> parts_;        ///< By serial. Each has a key.
   std::uint32_t open_serial_ = 0;
   std::uint64_t size_bytes_ = 0;
+  std::uint64_t unspilled_bytes_ = 0;
   PartQueue unwritten_parts_;
   PartQueue cached_parts_;
 };

@@ -94,13 +94,14 @@ std::shared_ptr<const SentTraffic> RetainedTraffic::read_part(std::uint64_t seri
 }
 
 void RetainedTraffic::spill_part(std::uint64_t serial) {
-  files_.write_file([traffic = parts_.at(serial).traffic] { return encode(*traffic); },
-                    [this, serial](SpillFiles::File file) {
-                      const auto found = parts_.find(serial);
-                      if (found == parts_.end()) return files_.release_file(file);
-                      release_traffic(found->second);
-                      found->second.file = file;
-                    });
+  files_.write_file(
+      parts_.at(serial).size_bytes, [traffic = parts_.at(serial).traffic] { return encode(*traffic); },
+      [this, serial](SpillFiles::File file) {
+        const auto found = parts_.find(serial);
+        if (found == parts_.end()) return files_.release_file(file);
+        release_traffic(found->second);
+        found->second.file = file;
+      });
 }
 
 }  // namespace nudge

@@ -56,6 +56,7 @@ class RetainedTraffic {
   [[nodiscard]] std::shared_ptr<const SentTraffic> read_part(std::uint64_t serial,
                                                              const std::function<void(const SentTraffic&)>& callback);
 
+  [[nodiscard]] std::uint64_t get_resident_bytes() const { return resident_bytes_; }
   [[nodiscard]] std::uint64_t get_resident_limit() const { return base_resident_bytes_ + count_state_bytes_() / 4; }
 
  private:

@@ -87,6 +87,10 @@ class Router {
   /// Returns nothing if the backlog lacks the message, or has to load it.
   [[nodiscard]] std::optional<PatchMessage> take_backlog_message(const MessageKey& key);
   [[nodiscard]] bool has_backlog() const { return !backlog_.is_empty(); }
+  /// Of the retained messages and the backlog, as far as they have no spill file.
+  [[nodiscard]] std::uint64_t get_resident_bytes() const {
+    return retained_.get_resident_bytes() + backlog_.get_unspilled_bytes();
+  }
   /// Call before an activation of `step` may start.
   void reserve_step(Step step) { newest_step_ = std::max(newest_step_, step); }
   /// The retained states of `step`.

@@ -79,7 +79,9 @@ Machine::Machine(Simulator& simulator, const Timeline& timeline, std::string nam
       options_(options),
       index_(simulator.get_fabric().add_port(get_address(), timeline_)),
       host_seed_(~seed),
-      random_(seed) {}
+      random_(seed) {
+  volume_.is_in_memory = options.is_diskless;
+}
 
 Machine::~Machine() {
   if (current_ != nullptr) current_->cpu.stop_execution();

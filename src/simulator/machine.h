@@ -19,6 +19,7 @@ struct MachineOptions {
   std::size_t worker_count = 1;
   double speed = 1;  ///< Divides all CPU times.
   bool has_archive = false;
+  bool is_diskless = false;  ///< See Volume::is_in_memory.
 };
 
 /// Of the archive on one machine.

@@ -43,6 +43,7 @@ struct Volume {
   double slowdown = 1;                                     ///< Multiplies the duration of every operation.
   bool is_failing = false;                                 ///< Writes fail with io_error.
   bool is_hung = false;                                    ///< No operation completes.
+  bool is_in_memory = false;  ///< Only what FileSystemInfo says. The files survive a loss of power.
   /// If set, is called for each read of a node, also a blocking one, and may fail it.
   std::function<std::error_code(const std::string& name, std::uint64_t offset)> intercept_read;
   /// If set, is called before each write or replacement takes effect. It may change `data`, or fail the operation.

@@ -27,6 +27,7 @@ class VolumeReader : public Disk {
     return volume_.files.contains(name) && volume_.files.at(name).is_copy();
   }
   [[nodiscard]] std::uint64_t get_free_bytes() const override { return volume_.get_free_bytes(); }
+  [[nodiscard]] FileSystemInfo get_file_system_info() const override { return {.is_in_memory = volume_.is_in_memory}; }
 
   void read(const std::string& name, std::uint64_t /*offset*/, std::uint64_t /*size*/,
             ReadCallback /*callback*/) override {

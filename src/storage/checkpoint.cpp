@@ -15,19 +15,26 @@ StoredSteps::StoredSteps(const RunSettings& settings, std::uint64_t max_interval
     former_grids_.push_back(create_grid(std::exchange(target_step_, last_step), last_step, interval));
 }
 
+bool StoredSteps::add_step(Step step, StoredStepKind kind) {
+  if (kind == StoredStepKind::kExtraCheckpoint) return added_steps_.emplace(step, kind).second;
+  const bool was_marked = is_marked(step);
+  added_steps_[step] = kind;
+  return !was_marked;
+}
+
 Step StoredSteps::find_next(Step step) const {
   const Grid& grid = find_grid(step + 1);
   const std::uint64_t offset = grid.get_offset(step);
-  const auto marked = marked_steps_.upper_bound(step);
+  const auto added = added_steps_.upper_bound(step);
   return std::min({step + std::min(grid.interval - offset % grid.interval, grid.commit_interval - offset),
-                   grid.last_step, marked == marked_steps_.end() ? grid.last_step : *marked});
+                   grid.last_step, added == added_steps_.end() ? grid.last_step : added->first});
 }
 
 Step StoredSteps::find_previous(Step step) const {
   const Grid& grid = find_grid(step);
   Step previous_step = step - 1 - grid.get_offset(step - 1) % grid.interval;
-  if (const auto marked = marked_steps_.lower_bound(step); marked != marked_steps_.begin())
-    previous_step = std::max(previous_step, *std::prev(marked));
+  if (const auto added = added_steps_.lower_bound(step); added != added_steps_.begin())
+    previous_step = std::max(previous_step, std::prev(added)->first);
   return step > target_step_ ? std::max(previous_step, target_step_) : previous_step;
 }
 

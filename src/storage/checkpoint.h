@@ -1,8 +1,8 @@
 // Checkpoints: steps between two distant commits that are stored only to bound what the nodes retain for recovery.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 
 #include "base/commit_record.h"
 #include "consensus/replicated_state.h"
@@ -12,8 +12,10 @@ namespace nudge {
 /// Spilling bounds the bytes in between, and uses no link. See journal/bounded-memory.md.
 inline constexpr std::uint64_t kDefaultMaxCheckpointInterval = 256;
 
-/// The *stored* steps: the commits, and the checkpoints that divide their interval evenly. The commits follow from the
-/// settings, apart from those that the application marks.
+enum class StoredStepKind : std::uint8_t { kMarked, kExtraCheckpoint };
+
+/// The *stored* steps: the commits, and the checkpoints that divide their interval evenly. They follow from the
+/// settings, apart from the *added* ones: the commits that the application marks, and those of CheckpointScheduler.
 class StoredSteps {
  public:
   StoredSteps() = default;
@@ -21,11 +23,16 @@ class StoredSteps {
   StoredSteps(const RunSettings& settings, std::uint64_t max_interval,
               const std::optional<Recomputation>& recomputation = {});
 
-  void add_marked_step(Step step) { marked_steps_.insert(step); }
-  void copy_marked_steps(const StoredSteps& other) { marked_steps_ = other.marked_steps_; }
-  void drop_marks_through(Step step) { marked_steps_.erase(marked_steps_.begin(), marked_steps_.upper_bound(step)); }
+  /// A mark replaces a checkpoint. Returns false if nothing has changed.
+  bool add_step(Step step, StoredStepKind kind);
+  void copy_added_steps(const StoredSteps& other) { added_steps_ = other.added_steps_; }
+  void drop_added_steps_through(Step step) { added_steps_.erase(added_steps_.begin(), added_steps_.upper_bound(step)); }
+  [[nodiscard]] const std::map<Step, StoredStepKind>& get_added_steps() const { return added_steps_; }
   /// For a step that is not durable yet, as far as this node knows.
-  [[nodiscard]] bool is_marked(Step step) const { return marked_steps_.contains(step); }
+  [[nodiscard]] bool is_marked(Step step) const {
+    const auto found = added_steps_.find(step);
+    return found != added_steps_.end() && found->second == StoredStepKind::kMarked;
+  }
 
   /// The greatest distance between two stored steps after the last commit.
   [[nodiscard]] std::uint64_t get_interval() const { return present_grid_.interval; }
@@ -36,7 +43,7 @@ class StoredSteps {
   [[nodiscard]] bool contains(Step step) const { return is_commit(step) || is_checkpoint(step); }
   [[nodiscard]] bool is_checkpoint(Step step) const {
     const Grid& grid = find_grid(step);
-    return !is_commit(step) && grid.get_offset(step) % grid.interval == 0;
+    return !is_commit(step) && (grid.get_offset(step) % grid.interval == 0 || added_steps_.contains(step));
   }
 
  private:
@@ -64,7 +71,7 @@ class StoredSteps {
   Grid present_grid_;
   std::vector<Grid> former_grids_;  ///< Of the recomputation, ascending.
   Step target_step_;                ///< Likewise, or zero.
-  std::set<Step> marked_steps_;
+  std::map<Step, StoredStepKind> added_steps_;
 };
 
 /// Adds those of `pending_reductions` to `checkpoint` that belong to it and that a later step can await.

@@ -124,11 +124,11 @@ class Storage {
   /// On the root: `step` has its committed digest, so the members may store it.
   virtual void release_recomputed_step(Step step) = 0;
   virtual void on_status_change() = 0;
-  /// Valid from the first view. Within an epoch only add_marked_step adds to them.
+  /// Valid from the first view. Within an epoch only add_stored_step adds to them.
   [[nodiscard]] virtual StoredSteps get_stored_steps() const = 0;
-  /// The application has marked the uncommitted `step`. Call it before write_record and finish_step for that step. Work
-  /// up to it that was passed with a later commit step moves to this one.
-  virtual void add_marked_step(Step step) = 0;
+  /// For an uncommitted `step`. Call it before write_record and finish_step for that step. Work up to it that was
+  /// passed with a later commit step moves to this one.
+  virtual void add_stored_step(Step step, StoredStepKind kind) = 0;
 
   /// Takes a record that this incarnation computed, once. Storage replicates and reports it, again in every new
   /// epoch, until its step commits. The records of a patch may come in any order.

@@ -12,7 +12,7 @@
 namespace nudge {
 
 inline constexpr std::uint64_t kWireMagic = 0x504354454744554eULL;  // "NUDGETCP"
-inline constexpr std::uint64_t kWireVersion = 11;
+inline constexpr std::uint64_t kWireVersion = 12;
 
 /// What a connector opens. A bulk link carries Lane::kBulk, and an urgent one the large messages of the other lanes.
 enum class DataLinkKind : std::uint8_t { kNone, kBulk, kUrgent };

@@ -12,10 +12,10 @@ The newest parts stay, because they may be undelivered when a node joins.
 **Cost.** A disk fault stops a spilling node for up to 15 s, and a disk that takes 2 to 15 s per write now limits its speed.
 Until the next commit or checkpoint, the loss of a recipient also loses the work of the node that discarded.
 
-**Open: no space.** Discarding after `ENOSPC` too was tried, on 5 nodes without space. The peak was 73 MiB, but one killed node then restarted a survivor
+**Open: no space within one step.** Discarding after `ENOSPC` too was tried, on 5 nodes without space. The peak was 73 MiB, but one killed node then restarted a survivor
 whose disk had no fault. Disks of equal size fill together, so a crash could roll all nodes back, and the change was dropped. Backpressure would deadlock, since
-only a commit or checkpoint frees a file. An earlier checkpoint was not tried, and cannot help within a step.
+only a commit or checkpoint frees a file. [Extra checkpoints](../../retention-in-memory.md) now bound the messages of many steps, but cannot help within a step.
 
-**Open: inputs.** Early messages and `kStep` results still stay in memory on a failed disk. The run needs them without a further fault, so they cannot be discarded.
+**Open: inputs.** The early messages and `kStep` results of one step still stay in memory on a failed disk, unless they are compressible. The run needs them without a further fault, so they cannot be discarded.
 
-**Tests.** `test_memory_stays_bounded_if_spill_files_cannot_be_written`. `test_memory_stays_bounded_without_space_for_spill_files` is expected to fail.
+**Tests.** `test_memory_stays_bounded_if_spill_files_cannot_be_written`. `test_checkpoints_bound_the_memory_without_space_for_spill_files`. `test_memory_stays_bounded_without_space_for_spill_files`, which has one step, is expected to fail.
