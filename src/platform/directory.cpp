@@ -18,7 +18,7 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kHugePageBytes = 2 << 20;
-constexpr std::size_t kDeviceStagingBytes = 2 * kHugePageBytes;
+constexpr std::size_t kMaxDeviceStagingBytes = 2 * kHugePageBytes;
 /// Stays in the processor's cache until the kernel has copied it.
 constexpr std::size_t kCachedStagingBytes = 128 << 10;
 /// Scratch files bypass the page cache while that takes at most this share of the time, apart from one burst.
@@ -390,11 +390,13 @@ bool DirectoryWriter::is_in_memory() {
   return *is_in_memory_;
 }
 
-MutableBytes DirectoryWriter::get_staging_bytes(bool is_large_direct_write) {
-  if (is_large_direct_write && !is_in_memory() && staging_.size() < kDeviceStagingBytes) {
+MutableBytes DirectoryWriter::get_staging_bytes(std::uint64_t direct_write_bytes) {
+  // Each of a node's queues keeps its buffer.
+  const std::size_t size_bytes = direct_write_bytes > kMaxDeviceStagingBytes ? kMaxDeviceStagingBytes : kHugePageBytes;
+  if (direct_write_bytes > kCachedStagingBytes && !is_in_memory() && staging_.size() < size_bytes) {
     // A direct write pins each page of its buffer.
-    staging_ = Buffer::allocate(kDeviceStagingBytes, kHugePageBytes);
-    ::madvise(staging_.get_mutable_bytes().data(), kDeviceStagingBytes, MADV_HUGEPAGE);
+    staging_ = Buffer::allocate(size_bytes, kHugePageBytes);
+    ::madvise(staging_.get_mutable_bytes().data(), size_bytes, MADV_HUGEPAGE);
   }
   if (staging_.empty()) staging_ = Buffer::allocate(kCachedStagingBytes, kDiskBlockBytes);
   return staging_.get_mutable_bytes();
@@ -411,7 +413,7 @@ void DirectoryWriter::write_chain(OpenFile& file, std::uint64_t offset, const Bu
       write_bytes(file.handle, std::exchange(offset, offset + range.size()), range);
     return;
   }
-  const MutableBytes staging = get_staging_bytes(is_aligned && get_size_bytes(data) > kCachedStagingBytes);
+  const MutableBytes staging = get_staging_bytes(is_aligned ? get_size_bytes(data) : 0);
   std::size_t staged_bytes = 0;
   const auto flush_staging = [&] {
     write_bytes(file.handle, offset, staging.first(staged_bytes));

@@ -148,7 +148,7 @@ class DirectoryWriter {
   [[nodiscard]] OpenFile& open_file(const std::string& name, bool is_direct);
   [[noreturn]] void report_deleted_file(const std::string& name);
   /// Large only for a device, which takes one write at a time.
-  [[nodiscard]] MutableBytes get_staging_bytes(bool is_large_direct_write);
+  [[nodiscard]] MutableBytes get_staging_bytes(std::uint64_t direct_write_bytes);
   void write_chain(OpenFile& file, std::uint64_t offset, const BufferChain& data);
 
   std::filesystem::path directory_;

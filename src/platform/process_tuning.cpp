@@ -92,7 +92,7 @@ void tune_node_process(std::size_t worker_count) {
   const int own_arena_count = std::max(kMinArenaCount, static_cast<int>(worker_count) + kOtherThreadCount);
   mallopt(M_ARENA_MAX, worker_count > kMaxWorkersWithOwnArenas ? kSharedArenaCount : own_arena_count);
   retain_freed_memory();
-  request_huge_pages();
+  if (worker_count <= kMaxWorkersWithOwnArenas) request_huge_pages();
   raise_descriptor_limit();
 }
 

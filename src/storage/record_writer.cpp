@@ -188,7 +188,9 @@ void RecordWriter::send_flushed_groups() {
 
 void RecordWriter::send_appended_batches() {
   const std::uint64_t step_bytes = std::max(durable_step_block_bytes_, sum_oldest_step(&RecordGroup::block_bytes));
-  const std::uint64_t window_bytes = std::min(step_bytes / 2, context_.get_write_limits().pipelined_window_bytes);
+  const WriteLimits limits = context_.get_write_limits();
+  const std::uint64_t window_bytes =
+      std::max(limits.min_window_bytes, std::min(step_bytes / 2, limits.pipelined_window_bytes));
   std::uint64_t in_flight_bytes = 0;
   for (const auto& [sequence, segment] : segments_)
     in_flight_bytes += segment->send_batches(window_bytes, in_flight_bytes);

@@ -12,10 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Bounds what a replica buffers per writer, and what a new segment sends a second time. Between these, the window is
-/// an eighth of a step, so that a node's 2 outgoing and 2 incoming windows hold half of its state. Many workers
-/// raise it further: see WriteLimits.
-constexpr std::uint64_t kMinWindowBytes = 5 << 20;
+/// Bounds what a replica buffers per writer, and what a new segment sends a second time. Up to this, the window is
+/// an eighth of a step, so that a node's 2 outgoing and 2 incoming windows hold half of its state. WriteLimits has its
+/// minimum, and raises it further for many workers.
 constexpr std::uint64_t kMaxWindowBytes = 12 << 20;
 /// Messages of nearly the size of the window fragment the shared memory of a local link to twice that size. The
 /// memory bound has room for that only if the steps are large enough to raise the window above kMinWindowBytes.
@@ -80,7 +79,7 @@ void ReplicatedSegment::append_records(const std::vector<PatchRecord>& records) 
 std::uint64_t ReplicatedSegment::send_batches(std::uint64_t min_window_bytes, std::uint64_t used_window_bytes) {
   const std::uint64_t previous_offset = sent_offset_;
   const std::uint64_t window_bytes =
-      std::max(std::clamp(max_step_bytes_ / kWindowsPerStep, kMinWindowBytes, kMaxWindowBytes), min_window_bytes);
+      std::max(std::min(max_step_bytes_ / kWindowsPerStep, kMaxWindowBytes), min_window_bytes);
   for (SentBatch& batch : unacknowledged_) {
     if (batch.end_offset <= sent_offset_) continue;
     const bool has_bytes_in_flight = used_window_bytes > 0 || sent_offset_ > synced_offset_;

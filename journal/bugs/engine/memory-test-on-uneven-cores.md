@@ -14,4 +14,21 @@
 moves also had the largest heaps. The bound is for a node's own fields, and the test assumes an equal share: a node with a quarter more patches has a bound of 137 MiB. The largest share was not
 measured, because no report has it, so it is not shown that those runs kept their real bound.
 
-**Not changed.** `--policy none` would make the test pass and check less. It needs the largest share in the report, or arenas that are released sooner than after 7.5 s.
+**Fix.** The node needed room for those moves. At its peak, the links' arenas had 26 to 29 MiB, and a heap profile showed 16 MiB of held records, 11 of patches, 6 of codec workspaces
+and 6 of staging buffers. Three changes remove about 12 MiB; they were not measured apart:
+
+- Beyond 32 workers, the smallest window of a writer shrinks, to 3 MiB with 64 workers. A node maps four windows. Steps of over 10 MiB have a larger window anyway.
+- A disk queue stages direct writes of up to 4 MiB in one huge page instead of two.
+- Beyond 32 workers, the main thread's heap has no huge pages, like those of the workers.
+
+| two loaded cores | runs | peak without moves, MiB | with 30 to 130 moves | with 180 to 390 moves |
+|---|---|---|---|---|
+| before | 6 | 108, 112 | 114 to 121 | 118 |
+| one malloc arena, not kept | 5 | 106, 107 | 108 | 116, 118 |
+| after | 12 | 93 to 96 | 97 to 104 | 108 to 118 |
+
+One arena would make all workers contend for its lock. A limit on the codec's workspaces was not tried: it could block a worker behind a preempted one.
+
+**Cost.** A staged write of 2 to 4 MiB takes two system calls until the queue has had a larger one. That was not timed.
+
+**Test.** `test_memory_bound_holds_with_many_workers[64]`, unchanged. It still assumes an equal share of the patches.
