@@ -45,7 +45,8 @@ void StoppedArchiver::begin_attempt() {
 
 bool StoppedArchiver::needs_archive() const {
   const ArchiveSourceState state = source_.get_state();
-  if (state.committed_step != state.retention.origin_step) return true;
+  // A lagging log may end before the run's first commit, and before its claim of the archive.
+  if (state.committed_step != state.retention.origin_step || !nodes_.knows_last_step) return true;
   // Before the run's first commit there may be consumers, or another node may have logged that commit.
   return parse_archive_state(state.variables).is_claimed &&
          (!nodes_.has_all_disks || !list_logged_positions(state.variables).empty());
@@ -154,8 +155,8 @@ void StoppedArchiver::plan_jobs() {
   kept_steps_ = source_.list_kept_steps();
   find_newest_step(archive_, [this](const NewestStepListing& listing) {
     if (!listing.error.empty()) return fail_job({listing.error});
-    // Otherwise the run has left these disks, or a node with a later log has just published its step.
-    if (listing.step <= source_.get_status().committed_step) add_jobs();
+    // Otherwise the run has left these disks, this log lags, or a node with a later log has just published its step.
+    listing.step <= source_.get_status().committed_step ? add_jobs() : add_contribution_job(listing.step);
     // What this attempt writes may be older than a record that appears meanwhile.
     if (!nodes_.has_all_disks) attempt_.jobs.push_back({[this] { read_new_records(); }});
     finish_job();
@@ -178,11 +179,15 @@ void StoppedArchiver::add_jobs() {
     if (is_step_of_stop(*step)) add_step(*step);
   }
   std::erase_if(steps, is_step_of_stop);
-  if (!nodes_.has_all_disks && !is_final_state(source_.get_status().state))
-    jobs.push_back({.run = [this] { contribute_possible_end_steps(); }, .is_speculative = true});
+  add_contribution_job({});
   // Oldest first, because a manifest holds all commits since the previous one that exists.
   std::ranges::for_each(steps, add_step);
   if (is_final_state(source_.get_status().state)) jobs.push_back({[this] { write_outcome(); }});
+}
+
+void StoppedArchiver::add_contribution_job(Step archived_step) {
+  if (nodes_.has_all_disks || is_final_state(source_.get_status().state)) return;
+  attempt_.jobs.push_back({.run = [=, this] { contribute_possible_end_steps(archived_step); }, .is_speculative = true});
 }
 
 bool StoppedArchiver::has_cluster_completed() const {
@@ -217,10 +222,10 @@ void StoppedArchiver::store_step(Step step) {
 }
 
 /// A node with a longer log may stop at any later time, and then finds these records without this node.
-void StoppedArchiver::contribute_possible_end_steps() {
+void StoppedArchiver::contribute_possible_end_steps(Step archived_step) {
   auto position = std::next(attempt_.jobs.begin());
   for (const Step step : source_.list_possible_end_steps()) {
-    if (kept_steps_.contains(step)) continue;
+    if (step <= archived_step || kept_steps_.contains(step)) continue;
     const auto contribute = [this, step] {
       source_.contribute_records(
           step, [this] { source_.get_read_error().empty() ? finish_job() : fail_job({source_.get_read_error()}); });

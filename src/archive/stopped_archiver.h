@@ -63,10 +63,12 @@ class StoppedArchiver {
   void plan_jobs();
   void write_consumers();
   void store_step(Step step);
-  void contribute_possible_end_steps();
+  void contribute_possible_end_steps(Step archived_step);
   void write_outcome();
 
   void add_jobs();
+  /// For the possible end steps after `archived_step`, unless no other node can publish one.
+  void add_contribution_job(Step archived_step);
   [[nodiscard]] bool needs_archive() const;
   /// True if no other node archives, or if those that do can find the stop record of this one.
   [[nodiscard]] bool is_announced() const;
