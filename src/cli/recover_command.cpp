@@ -39,6 +39,8 @@ ExitCode execute_recover(const RecoverOptions& options, const ApplicationFactory
   for (const std::filesystem::path& directory : directories) {
     std::optional<StoredRun> run = read_stored_run(*open_directory_read_only(directory));
     if (!run) continue;
+    if (!runs.empty() && runs.front().run_id != run->run_id)
+      throw_error("{} belongs to another run than {}", directory.string(), run_directories.front().string());
     run_directories.push_back(directory);
     runs.push_back(std::move(*run));
   }

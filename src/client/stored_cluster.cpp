@@ -426,9 +426,18 @@ std::optional<std::filesystem::path> find_run_archive(const Variables& variables
 }
 
 bool is_campaign_archive(const std::filesystem::path& directory, const Variables& variables) {
-  const std::optional<ArchiveManifest> owner = find_owner_manifest(*open_directory_read_only(directory));
-  return !owner || !RunTag{.campaign_id = find_campaign_id(owner->variables)}.conflicts_with(
-                       {.campaign_id = find_campaign_id(variables)});
+  const std::unique_ptr<Disk> archive = open_directory_read_only(directory);
+  const auto is_of_campaign = [&](const ArchiveManifest& manifest) {
+    return !RunTag{.campaign_id = find_campaign_id(manifest.variables)}.conflicts_with(
+        {.campaign_id = find_campaign_id(variables)});
+  };
+  const std::optional<ArchiveManifest> owner = find_owner_manifest(*archive);
+  if (!owner || is_of_campaign(*owner)) return true;
+  const std::vector<Step> steps = list_archived_steps(*archive);
+  return std::ranges::any_of(steps.rbegin(), steps.rend(), [&](Step step) {
+    const std::optional<ArchiveManifest> manifest = read_manifest_if_intact(*archive, step);
+    return manifest && is_of_campaign(*manifest);
+  });
 }
 
 std::optional<RunIdentity> find_stored_identity(std::vector<std::filesystem::path> directories) {

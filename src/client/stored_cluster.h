@@ -159,8 +159,8 @@ void check_is_commit_of(Step step, const CommitRecord& commit);
 /// The same, if this machine has that run's archive under the same path as the nodes.
 [[nodiscard]] std::optional<std::filesystem::path> find_run_archive(const Variables& variables,
                                                                     const RunIdentity& identity);
-/// False if the archive in `directory` was founded by an independent run, whose key may equal that of the run with
-/// `variables`. It then has the same digests, but other steps.
+/// False if only independent runs have founded and written the archive in `directory`. Their key may equal that of the
+/// run with `variables`. The archive then has the same digests, but other steps.
 [[nodiscard]] bool is_campaign_archive(const std::filesystem::path& directory, const Variables& variables);
 
 }  // namespace nudge

@@ -67,6 +67,8 @@ void check_archive_owner(const std::filesystem::path& directory, const std::vect
   const std::string difference =
       describe_owner_difference(*open_directory_read_only(directory), create_run_key(run.identity, run.variables));
   if (!difference.empty()) throw_error("{} is the archive of another run: {}", directory.string(), difference);
+  if (!is_campaign_archive(directory, run.variables))
+    throw_error("{} is the archive of another run with the same input", directory.string());
 }
 
 /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
