@@ -62,3 +62,20 @@ def test_python_consumer_reads_its_steps_from_the_archive_after_a_stop(processes
     assert len(list(client.read_patches(last_step))) == len(list(archive.read_patches(last_step)))
     with pytest.raises(nudge.NudgeError, match="cannot reach the cluster"):
         list(client.read_patches(last_step + 1))
+
+
+def test_watch_ends_after_a_stop_at_the_step_at_which_it_has_connected(processes, tmp_path):
+    cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", 100000,
+                           "--archive", tmp_path / "archive", "--cost-scale", 300)
+    cluster.run.wait_for_lines(1)
+    argv = [NUDGE, "watch", *cluster.get_connect_arguments(), "--acknowledge", "--timeout", "5"]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                          bufsize=1) as watch:
+        try:
+            first_line = watch.stdout.readline()
+            lines = cluster.stop_run()
+            output, errors = watch.communicate("\n" * len(lines), timeout=TIMEOUT_S)
+        finally:
+            watch.kill()
+    assert watch.returncode == 0, errors
+    assert (first_line + output).splitlines() == lines

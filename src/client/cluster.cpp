@@ -330,8 +330,10 @@ void Cluster::add_member_addresses(const StatusReply& reply) {
   backup_addresses_ = interleave_failure_domains(reply.members);
   backup_addresses_.resize(std::min(backup_addresses_.size(), kMinNodeCount));
   const Step step = reply.status.committed_step;
+  // A former invocation may have ended at the step from which this one has resumed.
+  const bool may_be_start_step = reply.totals.step_count == 0 && !has_ended(reply.status.state);
   known_archive_ = {get_archive_directory(reply.variables),
-                    has_ended(reply.status.state) || step >= reply.final_step ? step : step + 1};
+                    may_be_start_step && step < reply.final_step ? step + 1 : step};
   write_cache();
 }
 
