@@ -17,7 +17,6 @@ def test_task_with_an_empty_range_passes_its_audit(tmp_path):
 
 
 @pytest.mark.memory_bound
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each running audit has two copies of the block")
 def test_memory_bound_holds_with_audits_of_small_ranges(processes, data_directory):
     block_bytes = 8 * MIB
     worker_count = 4

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kSliceCount = 16;
 constexpr std::size_t kSliceBytes = kCacheLineBytes;
+constexpr std::array<std::byte, 16 << 10> kZeros{};
 
 std::string describe_input(const Application& application, InputName name) {
   switch (name.kind) {
@@ -52,7 +53,24 @@ struct InputGuard::Snapshot {
     std::array<std::uint64_t, kSliceBytes / sizeof(std::uint64_t)> copy;
   };
 
+  void add_copy(InputName name, ConstBytes bytes) {
+    whole_inputs.emplace_back(name, bytes);
+    copies.insert(copies.end(), bytes.data(), bytes.data() + bytes.size());
+  }
+  /// In an audit, a large block has zeros outside the task's ranges.
+  void add_nonzero_copies(InputName name, ConstBytes bytes) {
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kZeros.size()) {
+      const ConstBytes piece = bytes.subspan(offset, std::min(kZeros.size(), bytes.size() - offset));
+      if (std::memcmp(piece.data(), kZeros.data(), piece.size()) == 0) {
+        zero_pieces.emplace_back(name, piece);
+      } else {
+        add_copy(name, piece);
+      }
+    }
+  }
+
   std::vector<Slice> slices;
+  std::vector<std::pair<InputName, ConstBytes>> zero_pieces;
   std::vector<std::pair<InputName, ConstBytes>> whole_inputs;
   std::vector<std::byte> copies;  ///< Of the whole inputs, concatenated.
 };
@@ -65,6 +83,7 @@ InputGuard::Snapshot& InputGuard::get_thread_snapshot() {
 InputGuard::InputGuard(bool is_exhaustive, std::uint64_t sample_seed)
     : snapshot_(get_thread_snapshot()), is_exhaustive_(is_exhaustive), sample_seed_(mix_bits(sample_seed)) {
   snapshot_.whole_inputs.clear();
+  snapshot_.zero_pieces.clear();
   snapshot_.slices.clear();
   snapshot_.copies.clear();
 }
@@ -76,11 +95,8 @@ InputGuard::~InputGuard() {
 void InputGuard::add_input(InputName name, ConstBytes bytes) const {
   if (bytes.empty()) return;
   const bool is_message = name.kind == InputName::Kind::kMessage;
-  if (is_exhaustive_ || bytes.size() <= (is_message ? kSliceBytes - 1 : kMaxWholeInputBytes)) {
-    snapshot_.whole_inputs.emplace_back(name, bytes);
-    snapshot_.copies.insert(snapshot_.copies.end(), bytes.data(), bytes.data() + bytes.size());
-    return;
-  }
+  if (bytes.size() <= (is_message ? kSliceBytes - 1 : kMaxWholeInputBytes)) return snapshot_.add_copy(name, bytes);
+  if (is_exhaustive_) return snapshot_.add_nonzero_copies(name, bytes);
   const std::size_t slice_count = is_message ? 1 : kSliceCount;
   const std::size_t stride_bytes = bytes.size() / kSliceCount;
   const std::size_t first_offset = sample_seed_ % (bytes.size() - (slice_count - 1) * stride_bytes);
@@ -104,6 +120,7 @@ void InputGuard::verify_inputs(const Application& application) const {
     restore_bytes(name, bytes, copy);
     copy += bytes.size();
   }
+  for (const auto& [name, bytes] : snapshot_.zero_pieces) restore_bytes(name, bytes, kZeros.data());
   for (const Snapshot::Slice& slice : snapshot_.slices) {
     if (slice.has_changed()) restore_bytes(slice.name, {slice.source, kSliceBytes}, slice.copy.data());
   }

@@ -4,11 +4,20 @@
 #include <atomic>
 #include <bitset>
 #include <cstring>
+#include <memory>
+
+#include "nudge/anonymous_mapping.h"
 
 namespace nudge {
 namespace {
 
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+constexpr std::uint64_t kMinSparseBlockBytes = 1 << 20;
+
+Buffer map_zero_pages(std::uint64_t size_bytes) {
+  const auto mapping = std::make_shared<AnonymousMapping>(size_bytes);
+  return Buffer::wrap({static_cast<std::byte*>(mapping->get_address()), size_bytes}, [mapping] {});
+}
 
 struct WrittenBlock {
   BlockId block;
@@ -176,10 +185,13 @@ BufferChain PatchExecution::encode_task_snapshot(TaskIndex task, bool copies_who
   return encode(copy);
 }
 
-void PatchExecution::unpack_block_pieces() {
+void PatchExecution::unpack_block_pieces(bool is_audit) {
   for (const auto& [block, block_bytes, offset, data] : std::exchange(block_pieces_, {})) {
     state_.reserve_block(block);
-    if (state_.get_block_bytes(block).empty()) state_.exchange_block_data(block, Buffer::allocate(block_bytes));
+    if (state_.get_block_bytes(block).empty()) {
+      const bool is_sparse = is_audit && block_bytes >= kMinSparseBlockBytes && data.size() < block_bytes;
+      state_.exchange_block_data(block, is_sparse ? map_zero_pages(block_bytes) : Buffer::allocate(block_bytes));
+    }
     std::copy_n(data.data(), data.size(), state_.get_prepared_bytes(block, {offset, data.size()}).data());
   }
 }

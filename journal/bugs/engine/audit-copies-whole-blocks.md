@@ -13,8 +13,12 @@
 **Cause.** `encode_task_snapshot` copies each declared block whole, and the audit decodes it on two nodes. A worker starts up to 32 tasks at once, and makes all their copies under the node lock.
 `encode_for_tasks` too sends a written block whole, which explains the excess before the change.
 
-**Fix.** In part. The snapshot of an audit has only the declared ranges, and a crash report still has whole blocks. That left 412 MB in the test, because the first task of each batch was
-encoded as for a loan. With snapshots for all audits of `--audit-fraction` it takes 198 MB, against a bound of 147. By reading, the rest is each running audit's decoded block and its guard's copy
-of it. The guard could compare hashes instead, but could then not restore a block that a faulty task has written.
+**Fix.** The snapshot of an audit has only the declared ranges, and a crash report still has whole blocks. That left 412 MB in the test, because the first task of each batch was
+encoded as for a loan. With snapshots for all audits of `--audit-fraction` it took 198 MB, against a bound of 147.
 
-**Test.** `test_memory_bound_holds_with_audits_of_small_ranges`, which is expected to fail. `SnapshotHasOnlyTheRangesOfItsTask`.
+The rest was each running audit's decoded block and its guard's copy of it. A block of 1 MiB or more that is encoded in part is now a mapping of zero pages, and the guard copies no piece of
+16 KiB that is all zeros. It still finds and restores a write to such a piece. The test's case now takes 52 MiB, against 36 without audits. With a block of 80 MiB it takes 263 MiB, against 112 and a bound of 500.
+
+**Cost.** One `mmap` for each such block, and a page fault instead of a copy for each of its pages. So an audit's time still grows with the block.
+
+**Tests.** `test_memory_bound_holds_with_audits_of_small_ranges`, `SnapshotHasOnlyTheRangesOfItsTask` and `InputGuardTest.AuditFindsAWriteToZerosWithoutCopyingThem`.
