@@ -12,6 +12,7 @@ namespace nudge {
 namespace {
 
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+constexpr std::uint64_t kMaxCompactedBytes = 4 << 10;
 constexpr std::uint64_t kMinSparseBlockBytes = 1 << 20;
 
 Buffer map_zero_pages(std::uint64_t size_bytes) {
@@ -144,6 +145,8 @@ BufferChain PatchExecution::encode_for_tasks(std::span<const TaskIndex> tasks) {
     }
     encoded = encode(copy);
   }
+  // A loan keeps the encoding, and the encoder's buffers are up to 4 times as large.
+  if (get_size_bytes(encoded) <= kMaxCompactedBytes) encoded = {flatten_chain(encoded)};
   prepare_writes();
   return encoded;
 }

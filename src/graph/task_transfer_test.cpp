@@ -1,10 +1,12 @@
 #include "graph/task_transfer.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <numeric>
 
 #include "graph/task_replay.h"
+#include "graph/testing/ring_application.h"
 
 namespace nudge {
 namespace {
@@ -39,6 +41,18 @@ class SplitApplication final : public Application {
  private:
   static ByteRange get_share(std::uint64_t index) { return {index * kShareBytes, kShareBytes}; }
 };
+
+TEST(TaskTransfer, LoanOfASmallPatchKeepsNoSpareCapacity) {
+  const RingApplication application({});
+  PatchExecution execution(PatchState::create_initial(application, 1));
+  execution.begin_step({1});
+  execution.begin_stage(application);
+  const TaskIndex task = 0;
+  std::vector<BufferChain> loans(1000);
+  const std::size_t initial_bytes = mallinfo2().uordblks;
+  for (BufferChain& loan : loans) loan = execution.encode_for_tasks({&task, 1});
+  EXPECT_LT(mallinfo2().uordblks, initial_bytes + loans.size() * (get_size_bytes(loans.front()) * 9 / 8 + 128));
+}
 
 TEST(TaskTransfer, CarriesOnlyTheSharesOfTheLentTasks) {
   using Split = SplitApplication;

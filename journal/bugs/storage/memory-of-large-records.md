@@ -36,7 +36,7 @@ With 8 patches of 10 MiB it takes 362 to 390 MiB under `--policy none`. In one r
 473 to 551 MiB with them in slabs. That can still exceed the bound by 10%, too irregularly for an expected failure. The manual now lists these copies as an
 exception, and the test allows for them.
 
-**Still open.** A mesh kernel with ghost cells reads a padded array, which each worker keeps. With 4 workers and two patches of 64 MiB, a node takes 837 MiB
-against 740. A shared pool of those arrays would put a lock into every task. `test_memory_bound_holds_with_two_large_patches_on_a_node` is expected to fail.
+**Still open.** A mesh kernel with ghost cells reads a padded array. With 4 workers and two patches of 64 MiB, a node took 837 MiB against 740. Since the workers
+[share large arrays](../mesh/padded-array-per-worker.md), it took 708 and 711 MiB in two runs, which leaves little margin. `test_memory_bound_holds_with_two_large_patches_on_a_node` is expected to fail.
 
 **Tests.** `test_memory_bound_holds_with_fewer_large_patches_than_workers` and `RecordCompressor.UncompressedChunkDoesNotKeepACompressedBlockShared`.
