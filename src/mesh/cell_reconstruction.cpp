@@ -16,6 +16,9 @@ constexpr double kBoundTolerance = 0x1p-49;
 constexpr double kMinSignedRoughnessRatio = 8;
 constexpr double kMinRoughnessRatio = 50;
 
+/// A factor that only kBoundTolerance keeps above 0 would leave slopes whose ratios then scale those along other axes.
+double round_factor(double factor) { return factor < 1e-9 ? 0 : factor; }
+
 struct CoupledComponent {
   CellReconstruction* cell;
   double magnitude;
@@ -24,6 +27,10 @@ struct CoupledComponent {
     range.min_value -= kBoundTolerance * magnitude;
     range.max_value += kBoundTolerance * magnitude;
     return range;
+  }
+  /// True if only the tolerance of its bounds has left it `terms`. Their rounding errors must not scale the others.
+  [[nodiscard]] bool are_negligible(const std::array<double, 3>& terms) const {
+    return std::abs(terms[0]) + std::abs(terms[1]) + std::abs(terms[2]) <= 4 * kBoundTolerance * magnitude;
   }
 };
 
@@ -86,7 +93,7 @@ void limit_group_slopes(ComponentGroup group, ComponentGroup critical, int slot)
     const ValueRange range = component.widen_range(get_slope_range(*component.cell, slot));
     factor = std::min(factor, range.compute_scale(0, slope, slope));
   }
-  set_slopes(critical, &CellReconstruction::differences, 0, factor);
+  set_slopes(critical, &CellReconstruction::differences, 0, round_factor(factor));
 }
 
 /// True if central slopes would take a child out of the bounds. An extremum along one axis alone usually does not.
@@ -106,7 +113,7 @@ void reduce_steepest_slopes(ComponentGroup group, int slot_count) {
     const ValueRange bounds = component.widen_range(cell.bounds);
     const double max_change = std::abs(cell.slopes[0]) + std::abs(cell.slopes[1]) + std::abs(cell.slopes[2]);
     const double excess_share = 1 - bounds.compute_scale(cell.center, -max_change, max_change);
-    if (excess_share == 0) continue;
+    if (excess_share == 0 || component.are_negligible(cell.slopes)) continue;
     std::array<double, 3> shares{};
     for (int slot = 0; slot < slot_count; ++slot) shares[slot] = std::abs(cell.slopes[slot]) / max_change;
     const double square_sum = shares[0] * shares[0] + shares[1] * shares[1] + shares[2] * shares[2];
@@ -115,7 +122,7 @@ void reduce_steepest_slopes(ComponentGroup group, int slot_count) {
     }
   }
   for (const CoupledComponent& component : group) {
-    for (int slot = 0; slot < slot_count; ++slot) component.cell->slopes[slot] *= factors[slot];
+    for (int slot = 0; slot < slot_count; ++slot) component.cell->slopes[slot] *= round_factor(factors[slot]);
   }
 }
 
@@ -126,6 +133,7 @@ void scale_group_terms(ComponentGroup group, std::array<double, 3> CellReconstru
                        const Function& split_changes) {
   double factor = 1;
   for (const CoupledComponent& component : group) {
+    if (component.are_negligible(component.cell->*terms)) continue;
     const ValueRange bounds = component.widen_range(component.cell->bounds);
     const auto [fixed, scaled] = split_changes(*component.cell);
     for (int child = 0; child < child_count; ++child) {
@@ -134,7 +142,7 @@ void scale_group_terms(ComponentGroup group, std::array<double, 3> CellReconstru
     }
   }
   for (const CoupledComponent& component : group) {
-    for (double& term : component.cell->*terms) term *= factor;
+    for (double& term : component.cell->*terms) term *= round_factor(factor);
   }
 }
 
@@ -155,14 +163,6 @@ void limit_group(std::span<CoupledComponent> group, int slot_count, const ChildW
   });
 }
 
-/// The largest second difference.
-double compute_roughness(const CellReconstruction& cell) {
-  double roughness = 0;
-  for (const auto [lower, upper] : cell.differences) roughness = std::max(roughness, std::abs(upper - lower));
-  for (const double term : cell.cross) roughness = std::max(roughness, 16 * std::abs(term));
-  return roughness;
-}
-
 /// A component with its own limiter's result, and what decides whether it can return to that.
 struct RankedComponent {
   CoupledComponent component;
@@ -178,7 +178,8 @@ struct RankedComponent {
   }
 };
 
-/// Limits `components` again, with the independent ones apart from all that are much smoother.
+/// Limits `components` again, with the uncorrelated ones alone, and other independent ones apart from all that are much
+/// smoother.
 void limit_by_roughness(std::vector<RankedComponent>& components, int slot_count, const ChildWeights* weights) {
   double max_unsigned_roughness = 0;
   for (const RankedComponent& ranked : components) {
@@ -187,7 +188,8 @@ void limit_by_roughness(std::vector<RankedComponent>& components, int slot_count
       max_unsigned_roughness = std::max(max_unsigned_roughness, ranked.get_relative_roughness());
   }
   std::erase_if(components, [=](const RankedComponent& ranked) {
-    return ranked.traits.changes_sign && ranked.traits.is_independent &&
+    if (ranked.traits.is_uncorrelated) return true;
+    return ranked.traits.changes_sign && ranked.traits.is_independent() &&
            ranked.get_relative_roughness() >= kMinSignedRoughnessRatio * max_unsigned_roughness;
   });
   std::ranges::sort(components, std::greater{}, &RankedComponent::get_relative_roughness);
@@ -196,7 +198,7 @@ void limit_by_roughness(std::vector<RankedComponent>& components, int slot_count
   bool are_independent = true;
   for (auto ranked = components.begin(); ranked != components.end(); ++ranked) {
     group.push_back(ranked->component);
-    are_independent = are_independent && ranked->traits.is_independent;
+    are_independent = are_independent && ranked->traits.is_independent();
     const bool is_group_end =
         ranked + 1 == components.end() ||
         (are_independent && ranked->get_relative_roughness() > kMinRoughnessRatio * ranked[1].get_relative_roughness());
@@ -208,23 +210,40 @@ void limit_by_roughness(std::vector<RankedComponent>& components, int slot_count
 
 }  // namespace
 
-void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights,
-                               const std::function<std::span<const ComponentTraits>()>& get_traits) {
+double compute_roughness(const CellReconstruction& cell) {
+  double roughness = 0;
+  for (const auto [lower, upper] : cell.differences) roughness = std::max(roughness, std::abs(upper - lower));
+  for (const double term : cell.cross) roughness = std::max(roughness, 16 * std::abs(term));
+  return roughness;
+}
+
+bool limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights,
+                               std::span<const ComponentTraits> traits) {
+  bool has_own_limiter = false;
   const auto limit_similar_magnitudes = [&](std::span<CoupledComponent> group) {
+    const auto is_uncorrelated = [&](const CoupledComponent& component) {
+      return !traits.empty() && traits[component.cell - components.data()].is_uncorrelated;
+    };
+    if (std::ranges::all_of(group, is_uncorrelated)) {
+      has_own_limiter = true;
+      return;
+    }
     thread_local std::vector<RankedComponent> ranked;
     ranked.clear();
     for (const CoupledComponent& component : group) ranked.push_back({component, *component.cell});
     limit_group(group, slot_count, weights);
     if (std::ranges::none_of(ranked, &RankedComponent::is_flattened)) return;
-    const std::span<const ComponentTraits> traits = get_traits();
     if (std::ranges::none_of(traits, &ComponentTraits::is_independent)) return;
     thread_local std::vector<CellReconstruction> common;
     common.assign(components.begin(), components.end());
     for (RankedComponent& entry : ranked) entry.traits = traits[entry.component.cell - components.data()];
     limit_by_roughness(ranked, slot_count, weights);
     // A momentum must not keep its slope beside a flat energy.
-    if (std::ranges::none_of(ranked, &RankedComponent::is_flattened)) return;
-    std::ranges::copy(common, components.begin());
+    if (std::ranges::none_of(ranked, &RankedComponent::is_flattened)) {
+      has_own_limiter = true;
+    } else {
+      std::ranges::copy(common, components.begin());
+    }
   };
   thread_local std::vector<CoupledComponent> coupled;
   coupled.clear();
@@ -246,6 +265,7 @@ void limit_components_together(std::span<CellReconstruction> components, int slo
     if (end - first > 1) limit_similar_magnitudes(std::span(coupled).subspan(first, end - first));
     first = end;
   }
+  return has_own_limiter;
 }
 
 }  // namespace nudge::mesh

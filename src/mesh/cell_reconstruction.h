@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <span>
 
 #include "mesh/component_dependence.h"
@@ -46,11 +45,28 @@ struct CellReconstruction {
   return changes;
 }
 
+/// The children of `cell`, within its bounds. Sets `is_scaled` if those have reduced their changes.
+[[nodiscard, gnu::always_inline]] inline ChildValues compute_child_values(const CellReconstruction& cell,
+                                                                          int child_count, const ChildWeights* weights,
+                                                                          bool& is_scaled) {
+  ChildValues values = compute_child_changes(cell.slopes, cell.cross, child_count, weights);
+  const auto [min_change, max_change] = std::ranges::minmax(std::span(values).first(child_count));
+  const double scale = cell.bounds.compute_scale(cell.center, min_change, max_change);
+  // The clamp only removes the rounding error, which could otherwise make a zero density negative.
+  for (int child = 0; child < child_count; ++child)
+    values[child] = cell.bounds.clamp_value(cell.center + scale * values[child]);
+  is_scaled = scale < 1;
+  return values;
+}
+
+/// The largest second difference.
+[[nodiscard]] double compute_roughness(const CellReconstruction& cell);
+
 /// Replaces the slopes and mixed terms of the components of one cell by ones that keep all bounds to rounding, and are
 /// the same linear function of the neighbors for all components. The children then satisfy every linear relation that
-/// holds between the components of the coarse cells. If that flattens a component, those that are independent by
-/// get_traits(), which may be empty, are limited apart from much smoother ones.
-void limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights,
-                               const std::function<std::span<const ComponentTraits>()>& get_traits);
+/// holds between the components of the coarse cells. `traits` may be empty. Components that are independent by it
+/// keep their own limiters if all are uncorrelated, or if the common one would flatten some. Returns true if any does.
+bool limit_components_together(std::span<CellReconstruction> components, int slot_count, const ChildWeights* weights,
+                               std::span<const ComponentTraits> traits);
 
 }  // namespace nudge::mesh

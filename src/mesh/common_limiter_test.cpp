@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <cfenv>
 #include <numbers>
 
 #include "mesh/testing/cell_visits.h"
@@ -33,10 +34,8 @@ std::vector<double> refine_rough_components(bool is_separate, bool is_related) {
   return list_field_values(run_simulation(simulation, 2).back(), field);
 }
 
-// Expected to fail: see journal/bugs/mesh/shared-limiter-flattens-components.md.
 TEST(CommonLimiter, LeavesUnrelatedComponentsAlone) {
-  const bool is_separate = refine_rough_components(false, false) == refine_rough_components(true, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_separate), "is_separate");
+  EXPECT_TRUE(refine_rough_components(false, false) == refine_rough_components(true, false));
 }
 
 struct WaveErrors {
@@ -45,13 +44,13 @@ struct WaveErrors {
 };
 
 /// Of the cells and ghost cells of a wave around `wave_mean`, beside three components of noise around `noise_mean`.
-WaveErrors measure_wave_beside_noise(int cell_count, double wave_mean, double noise_mean) {
+WaveErrors measure_wave_beside_noise(int cell_count, double wave_mean, double noise_mean, bool is_separate = false) {
   const auto get_wave = [=](const Point& point) {
     return wave_mean + std::sin(2 * std::numbers::pi * (point[0] + point[1]));
   };
   const RegriddedProfile setup{
       .mesh = {.root_patches = {cell_count / 8, cell_count / 8}, .patch_cells = 8, .max_level = 1},
-      .options = {.halo_width = 2, .component_count = 4},
+      .options = {.halo_width = 2, .component_count = 4, .limits_components_separately = is_separate},
       .profile =
           [=](const Point& center, const Point&, int component) {
             return component == 0 ? get_wave(center) : noise_mean + hash_point(center, component) - 0.5;
@@ -76,10 +75,18 @@ TEST(CommonLimiter, KeepsTheSecondOrderBesideNoiseOfBothSigns) {
 }
 
 TEST(CommonLimiter, KeepsTheSecondOrderInTheMeanBesidePositiveNoise) {
+  const double coarse_error = measure_wave_beside_noise(64, 2, 0, true).mean_error;
   for (const double noise_mean : {0.5, 5.0}) {
-    EXPECT_GT(measure_wave_beside_noise(64, 2, noise_mean).mean_error,
-              16 * measure_wave_beside_noise(256, 2, noise_mean).mean_error);
+    EXPECT_LT(measure_wave_beside_noise(64, 2, noise_mean).mean_error, 1.6 * coarse_error);
+    EXPECT_LT(measure_wave_beside_noise(256, 2, noise_mean).mean_error, 1.6 * coarse_error / 16);
   }
+}
+
+// Expected to fail: see journal/bugs/mesh/shared-limiter-flattens-components.md.
+TEST(CommonLimiter, KeepsTheSecondOrderInEveryCellBesidePositiveNoise) {
+  const double error_ratio =
+      measure_wave_beside_noise(64, 2, 0.5).max_error / measure_wave_beside_noise(256, 2, 0.5).max_error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(error_ratio, 11), "error_ratio");
 }
 
 TEST(CommonLimiter, KeepsTheSumOfSmoothAndRoughComponents) {
@@ -119,6 +126,18 @@ TEST(CommonLimiter, KeepsThePressureOfAFastFlowOfTwoSpecies) {
     max_deviation = std::max(max_deviation, std::abs(0.4 * (u[3] - 0.5 * u[2] * u[2] / (u[0] + u[1])) - 1));
   });
   EXPECT_LT(max_deviation, 0.01);
+}
+
+TEST(CommonLimiter, RaisesNoExceptionForADensityOfZero) {
+  const RegriddedProfile setup{
+      .mesh = {.root_patches = {2, 2}, .patch_cells = 8, .max_level = 1},
+      .options = {.halo_width = 1, .component_count = 3},
+      .profile = [](const Point& center, const Point&,
+                    int component) { return std::max(hash_point(center, component) - 0.3, 0.0); },
+      .step_count = 3};
+  std::feclearexcept(FE_ALL_EXCEPT);
+  setup.visit_cells([](const VisitedCell&) {});
+  EXPECT_EQ(std::fetestexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW), 0);
 }
 
 TEST(CommonLimiter, AppliesToRelatedComponents) {

@@ -13,13 +13,15 @@ constexpr double kMaxConstantVariation = 1e-13;
 /// rounding errors of a nearly uniform region would hide a relation, and its error would grow in each regrid.
 constexpr double kMaxResidualOfVariation = 1e-4;
 constexpr double kMaxResidualOfMagnitude = 1e-6;
-/// A component of one sign can be a partial density, to which the momentum and the energy are nearly proportional. So
-/// the others must miss this share of its standard deviation.
-constexpr double kMinResidualOfDensity = 0.3;
+/// The other components must miss this share of the standard deviation of an uncorrelated one.
+constexpr double kMinUncorrelatedResidual = 0.3;
+/// A term that is smaller than this many times the residual of a relation could be a part of it.
+constexpr double kMinDeviationOfResidual = 100;
 
 struct VaryingComponent {
   int index;
-  double min_squared_residual;  ///< Summed over the cells.
+  double max_residual;       ///< Of a relation, in the component's own unit.
+  double squared_deviation;  ///< Summed over the cells, in units of max_residual.
 };
 
 /// Inverts a square array by Gauss-Jordan elimination. Returns false unless it is positive definite.
@@ -40,6 +42,26 @@ bool invert_positive_matrix(std::span<double> matrix, std::size_t size) {
 
 double compute_inner_product(const double* left, const double* right, std::size_t size) {
   return std::inner_product(left, left + size, right, 0.0);
+}
+
+/// By row of `deviations`: the squared residual of its best fit by the other rows, if `diagonal_shift` is added to
+/// their Gram matrix. Empty unless that matrix is positive definite.
+std::vector<double> compute_squared_residuals(std::span<const double> deviations, std::size_t cell_count,
+                                              double diagonal_shift) {
+  const std::size_t size = deviations.size() / cell_count;
+  thread_local std::vector<double> matrix;
+  matrix.resize(size * size);
+  for (std::size_t row = 0; row < size; ++row) {
+    for (std::size_t column = 0; column <= row; ++column) {
+      matrix[row * size + column] = matrix[column * size + row] =
+          compute_inner_product(&deviations[row * cell_count], &deviations[column * cell_count], cell_count);
+    }
+    matrix[row * size + row] += diagonal_shift;
+  }
+  if (!invert_positive_matrix(matrix, size)) return {};
+  std::vector<double> residuals(size);
+  for (std::size_t row = 0; row < size; ++row) residuals[row] = 1 / matrix[row * size + row];
+  return residuals;
 }
 
 }  // namespace
@@ -69,26 +91,30 @@ std::vector<ComponentTraits> classify_components(int component_count, const Inpu
     const double mean = std::accumulate(row.begin(), row.end(), 0.0) / static_cast<double>(cell_count);
     for (double& value : row) value -= mean;
     traits[component].changes_sign = range.min_value < 0 && range.max_value > 0;
-    const double share = traits[component].changes_sign ? 0 : kMinResidualOfDensity;
-    components.push_back({component, share * share * compute_inner_product(row.data(), row.data(), cell_count)});
+    components.push_back({component, unit * magnitude, compute_inner_product(row.data(), row.data(), cell_count)});
     if (components.size() == cell_count) return traits;
   }
-  const std::size_t size = components.size();
   // The others may vary beside the box, so a single component shows nothing.
-  if (size < 2) return traits;
-  thread_local std::vector<double> matrix;
-  matrix.resize(size * size);
-  for (std::size_t row = 0; row < size; ++row) {
-    for (std::size_t column = 0; column <= row; ++column) {
-      matrix[row * size + column] = matrix[column * size + row] =
-          compute_inner_product(&deviations[row * cell_count], &deviations[column * cell_count], cell_count);
-    }
-    matrix[row * size + row] -= static_cast<double>(cell_count);
+  if (components.size() < 2) return traits;
+  const auto tolerance = static_cast<double>(cell_count);
+  std::vector<double> residuals = compute_squared_residuals(deviations, cell_count, -tolerance);
+  const bool has_relation = residuals.empty();
+  if (has_relation) residuals = compute_squared_residuals(deviations, cell_count, tolerance);
+  double max_relation_residual = 0;
+  for (std::size_t row = 0; row < residuals.size(); ++row) {
+    const auto [index, max_residual, squared_deviation] = components[row];
+    const double min_residual = kMinUncorrelatedResidual * kMinUncorrelatedResidual * squared_deviation;
+    // The shift of the diagonal adds to the residual of a component that hardly varies.
+    traits[index].is_uncorrelated =
+        residuals[row] > min_residual + (has_relation ? kMinDeviationOfResidual * tolerance : 0);
+    if (has_relation && !traits[index].is_uncorrelated)
+      max_relation_residual = std::max(max_relation_residual, max_residual);
   }
-  if (!invert_positive_matrix(matrix, size)) return traits;
-  // A diagonal element of the inverse is 1 over the squared residual of the best fit by the other components.
-  for (std::size_t row = 0; row < size; ++row)
-    traits[components[row].index].is_independent = components[row].min_squared_residual * matrix[row * size + row] < 1;
+  for (const auto [index, max_residual, squared_deviation] : components) {
+    const double deviation = max_residual * std::sqrt(squared_deviation / tolerance);
+    if (deviation < kMinDeviationOfResidual * max_relation_residual) traits[index].is_uncorrelated = false;
+    traits[index].is_unrelated = traits[index].is_uncorrelated || !has_relation;
+  }
   return traits;
 }
 

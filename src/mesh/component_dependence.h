@@ -9,13 +9,17 @@
 namespace nudge::mesh {
 
 struct ComponentTraits {
+  /// A component of one sign can be a partial density, to which the momentum and the energy are nearly proportional.
+  [[nodiscard]] bool is_independent() const { return changes_sign ? is_unrelated : is_uncorrelated; }
+
   bool changes_sign = false;
-  /// No linear combination of the other components approximates this one, and no combination of components that vary
-  /// is nearly constant.
-  bool is_independent = false;
+  /// The best linear fit by the other components misses much of this one.
+  bool is_uncorrelated = false;
+  /// It is uncorrelated, or no combination of components that vary is nearly constant.
+  bool is_unrelated = false;
 };
 
-/// By component, for the cells of `box`. None is independent if a value is not finite.
+/// By component, for the cells of `box`. None is unrelated if a value is not finite.
 [[nodiscard]] std::vector<ComponentTraits> classify_components(int component_count, const InputView& values,
                                                                const Box& box);
 

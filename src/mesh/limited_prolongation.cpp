@@ -8,6 +8,7 @@
 #include "mesh/cell_reconstruction.h"
 #include "mesh/component_dependence.h"
 #include "mesh/edge_extrapolation.h"
+#include "mesh/gas_layouts.h"
 
 namespace nudge::mesh {
 namespace {
@@ -43,18 +44,12 @@ class CellDivider {
         field_.volume_weight ? &storage.emplace(field_, coarse_.geometry, fine_weights_, cell) : nullptr;
     // Returns true if the bounds have scaled the children.
     const auto write_children = [&](const CellReconstruction& reconstruction, int component) {
-      const double center = reconstruction.center;
-      const ChildValues changes =
-          compute_child_changes(reconstruction.slopes, reconstruction.cross, kChildCount, weights);
-      const auto [min_change, max_change] = std::ranges::minmax(std::span(changes).template first<kChildCount>());
-      const double scale = reconstruction.bounds.compute_scale(center, min_change, max_change);
+      bool is_scaled = false;
+      const ChildValues values = compute_child_values(reconstruction, kChildCount, weights, is_scaled);
       for (int child = 0; child < kChildCount; ++child) {
-        if (addresses[child] == nullptr) continue;
-        // The clamp only removes the rounding error, which could otherwise make a zero density negative.
-        addresses[child][component * target.component_stride] =
-            reconstruction.bounds.clamp_value(center + scale * changes[child]);
+        if (addresses[child] != nullptr) addresses[child][component * target.component_stride] = values[child];
       }
-      return scale < 1;
+      return is_scaled;
     };
     const bool is_coupled = field_.component_count > 1 && !field_.limits_components_separately;
     bool is_limited = false;
@@ -79,18 +74,20 @@ class CellDivider {
     double wall_difference = linear_difference;
   };
 
+  /// The children of this call's cells depend only on these cells, and on values beyond the patch.
+  [[nodiscard]] Box get_stencil() const {
+    Box stencil = cells_;
+    for (int slot = 0; slot < AxisCount; ++slot) {
+      --stencil.lower[axes_[slot]];
+      ++stencil.upper[axes_[slot]];
+    }
+    return intersect_boxes(stencil, field_.owned_box);
+  }
+
   /// Of all cells of this call. Empty if other calls must give `cell` the same children.
   [[nodiscard]] std::span<const ComponentTraits> get_traits(const Index& cell) const {
     if (field_.face_axis || is_divided_by_several_patches(cell)) return {};
-    if (traits_.empty()) {
-      // The children of these cells depend only on them, their neighbors, and values beyond the patch.
-      Box stencil = cells_;
-      for (int slot = 0; slot < AxisCount; ++slot) {
-        --stencil.lower[axes_[slot]];
-        ++stencil.upper[axes_[slot]];
-      }
-      traits_ = classify_components(field_.component_count, coarse_.values, intersect_boxes(stencil, field_.owned_box));
-    }
+    if (traits_.empty()) traits_ = classify_components(field_.component_count, coarse_.values, get_stencil());
     return traits_;
   }
 
@@ -119,12 +116,17 @@ class CellDivider {
   /// Returns all components of `cell`. Valid until this thread's next call.
   [[nodiscard, gnu::noinline, gnu::flatten]] std::span<const CellReconstruction> reconstruct_together(
       const Index& cell, const Index& first_child, const ChildWeights* weights) const {
-    thread_local std::vector<CellReconstruction> components;
+    thread_local std::vector<CellReconstruction> components, common;
     components.resize(field_.component_count);
     for (int component = 0; component < field_.component_count; ++component) {
       components[component] = reconstruct_cell(cell, first_child, component);
     }
-    limit_components_together(components, AxisCount, weights, [this, &cell] { return get_traits(cell); });
+    common = components;
+    if (!limit_components_together(components, AxisCount, weights, get_traits(cell))) return components;
+    if (!gas_layouts_) gas_layouts_ = find_gas_layouts(field_, coarse_.values, get_stencil());
+    if (gas_layouts_->empty()) return components;
+    limit_components_together(common, AxisCount, weights, {});
+    restore_pressure(*gas_layouts_, traits_, common, kChildCount, weights, components);
     return components;
   }
 
@@ -260,6 +262,7 @@ class CellDivider {
   const CoarsePatch& coarse_;
   Box cells_;
   mutable std::vector<ComponentTraits> traits_;  ///< Empty until a cell needs it.
+  mutable std::optional<std::vector<GasLayout>> gas_layouts_;
   OutputView fine_weights_;
   std::array<int, 3> axes_{};  ///< Those along which cells are divided.
 };

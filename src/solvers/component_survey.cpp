@@ -2,8 +2,8 @@
 
 #include <cmath>
 
+#include "mesh/trap_mask.h"
 #include "solvers/krylov.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {

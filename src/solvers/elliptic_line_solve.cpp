@@ -1,6 +1,6 @@
 #include "solvers/elliptic_line_solve.h"
 
-#include "solvers/trap_mask.h"
+#include "mesh/trap_mask.h"
 
 namespace nudge::mesh {
 

@@ -2,9 +2,9 @@
 // bounds and the ends, which are empty if the plane needs multigrid.
 #include "solvers/fourier_solve.h"
 
+#include "mesh/trap_mask.h"
 #include "solvers/line_system.h"
 #include "solvers/problem_properties.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "mesh/trap_mask.h"
 #include "solvers/problem_properties.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {

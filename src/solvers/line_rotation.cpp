@@ -1,7 +1,7 @@
 #include "solvers/line_rotation.h"
 
+#include "mesh/trap_mask.h"
 #include "solvers/sparse_qr.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 namespace {

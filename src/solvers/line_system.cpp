@@ -1,8 +1,8 @@
 #include "solvers/line_system.h"
 
+#include "mesh/trap_mask.h"
 #include "solvers/line_merging.h"
 #include "solvers/reduced_line_system.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 

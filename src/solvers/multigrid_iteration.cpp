@@ -1,7 +1,7 @@
 // The tasks of MultigridSolve that run the cycles, test the true residual and store the solution.
+#include "mesh/trap_mask.h"
 #include "solvers/gathered_level.h"
 #include "solvers/multigrid_solve.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 

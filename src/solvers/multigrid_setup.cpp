@@ -1,6 +1,6 @@
 // The setups of MultigridSolve, and its tasks that build the hierarchy and test the guess.
+#include "mesh/trap_mask.h"
 #include "solvers/multigrid_solve.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 

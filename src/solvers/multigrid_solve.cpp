@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "solvers/trap_mask.h"
+#include "mesh/trap_mask.h"
 
 namespace nudge::mesh {
 

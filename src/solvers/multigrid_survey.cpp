@@ -1,8 +1,8 @@
 // The tasks of MultigridSolve that survey the problem and predict the guess.
 #include "mesh/kernel_operation.h"
+#include "mesh/trap_mask.h"
 #include "solvers/guess_prediction.h"
 #include "solvers/multigrid_solve.h"
-#include "solvers/trap_mask.h"
 
 namespace nudge::mesh {
 

@@ -1,7 +1,7 @@
 #include "solvers/tridiagonal_weight.h"
 
 #include "mesh/transfer.h"
-#include "solvers/trap_mask.h"
+#include "mesh/trap_mask.h"
 
 namespace nudge::mesh {
 

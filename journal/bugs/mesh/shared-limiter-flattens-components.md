@@ -81,9 +81,44 @@ limiter kept them positive by flattening the whole cell.
 **Cost.** A limited cell copies its components once. A halo or refinement with a flattened cell takes n^2 / 2 products per
 coarse cell, and such a cell is limited twice. Not timed.
 
-**Open.** On a coarse mesh the roughness differs too little, and the flattening stays, as it does in face fields and near the
-corners of fields with `corner_ghosts`. Beside positive noise, single cells are still flattened at 256 cells per wave: the
-mean error falls from 1.4e-3 to 2.4e-5, and the largest stays at 1.2e-2. `LeavesUnrelatedComponentsAlone` is expected to fail.
+On a coarse mesh the roughness differed too little, and the flattening stayed.
 
-**Tests.** `KeepsTheSecondOrderBesideNoiseOfBothSigns` and `KeepsTheSecondOrderInTheMeanBesidePositiveNoise` fail with the
-common limiter alone. The other tests of `common_limiter_test.cpp` guard the relations and the pressure.
+## Third attempt: by correlation
+
+A [test of the pressure](sheared-gas-loses-pressure.md) now follows the limiter, so it can release more. A component is *uncorrelated*
+if the fit by the others misses 30% of it. If all are, each keeps its own limiter. In a flattened cell, each uncorrelated one does,
+whatever its roughness. A relation among other components no longer prevents that, unless the component is so small that it could
+hide in the tolerance of that relation.
+
+**Options.** 240 random fields with 1 to 3 smooth components, beside 1 to 3 of noise, steps or short waves. The table has the geometric
+mean of the smooth components' mean error at 64 and 256 cells per wave. The last column counts the gases of 6,000 that the rule
+would make negative if the test of the pressure did not recognize them.
+
+| rule | beside noise | beside steps | beside short waves | gases |
+|---|---|---|---|---|
+| separate | 3.2e-4, 1.9e-5 | 3.4e-4, 2.0e-5 | 3.0e-4, 1.8e-5 | 646 |
+| common | 2.4e-3, 3.2e-4 | 4.0e-4, 2.2e-5 | 2.0e-3, 7.2e-5 | 0 |
+| second attempt | 1.1e-3, 3.9e-5 | 4.0e-4, 2.1e-5 | 1.2e-3, 5.7e-5 | 2 |
+| that, and separate if all are uncorrelated | 4.9e-4, 3.0e-5 | 3.8e-4, 2.1e-5 | 5.8e-4, 5.1e-5 | 14 |
+| **that, and each uncorrelated one in a flattened cell** | 3.8e-4, 2.4e-5 | 3.7e-4, 2.1e-5 | 3.9e-4, 4.0e-5 | 34 |
+| that, and a split at a factor of 8 in roughness without an exact relation | 3.8e-4, 2.4e-5 | 3.7e-4, 2.1e-5 | 3.7e-4, 2.4e-5 | 119 |
+| each without an exact relation in a flattened cell | 3.8e-4, 2.4e-5 | 3.7e-4, 2.1e-5 | 3.6e-4, 2.2e-5 | 233 |
+
+The last row also made 8 recognized gases in other units negative, instead of 2. A negative pressure is worse than a flat cell, so it lost.
+The rows have a test of the pressure that also took parts of vectors. With the final one, the chosen rule has 3.6e-4 and 2.2e-5 beside noise.
+
+**Cost.** Every halo with a limited cell is now classified. A 3D program that only exchanges halos, with 5, 12 or 30 components of waves or
+positive noise, takes 1.0 to 2.2 times its former CPU time in two runs. The worst case is 12 components of noise.
+
+**Open.** The largest error is still of first order in single cells: in 39 of the 70 fields beside noise, 14 of 86 beside steps, and 81
+of 84 beside short waves. With separate limiters, 7, 5 and 10 miss that criterion. A halo of 10 cells is correlated by chance, and positive noise
+is often a valid gas whose pressure an own limiter would make negative. The same data can be either, so no rule on the data alone can
+serve both. Face fields, and the corners of fields with `corner_ghosts`, keep the common limiter.
+
+The edge example on its default mesh, without `limits_components_separately`, also still differs from the separate limiters. After 30
+steps that is 64% of the largest vorticity and 18% of the current, against 89% and 23% before, and 110% and 33% with the common limiter.
+
+**Tests.** `LeavesUnrelatedComponentsAlone` and `KeepsTheSecondOrderInTheMeanBesidePositiveNoise` fail without the third attempt. The latter
+asked for a ratio of 16 between two resolutions, which the large error of the coarse one gave. It now bounds both errors by 1.6 times that of
+separate limiters. `KeepsTheSecondOrderInEveryCellBesidePositiveNoise` is expected to fail. The other tests of `common_limiter_test.cpp` guard
+the relations and the pressure.

@@ -1,4 +1,4 @@
-// The solvers detect infinities and NaN after they arise, so an application's traps must not apply to their arithmetic.
+// An application's traps must not apply to arithmetic that detects infinities and NaN after they arise.
 #pragma once
 
 #include <cfenv>
