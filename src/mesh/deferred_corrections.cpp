@@ -44,7 +44,10 @@ class FluxTerms {
 
   void append_corrections(OperationList& operations) const {
     for (const auto& [index, terms] : terms_) {
-      if (!terms.empty()) operations.push_back(create_flux_update_correction(program_, {index}, terms));
+      if (terms.empty()) continue;
+      std::unique_ptr<FluxCorrection> correction = create_flux_update_correction(program_, {index}, terms);
+      correction->follows_stages = true;
+      operations.push_back(std::move(correction));
     }
   }
 

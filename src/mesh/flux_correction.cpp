@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mesh/admissible_cells.h"
+#include "mesh/component_signs.h"
 #include "mesh/connection_transform.h"
 #include "mesh/halo.h"
 #include "mesh/volume_weights.h"
@@ -141,9 +142,14 @@ FluxCorrection::FluxCorrection(const Program& program, Field state)
 void FluxCorrection::compile(Program& program) {
   send_task_ = program.add_task_type("send_fluxes", std::bind_front(&FluxCorrection::send_fluxes, this));
   apply_task_ = program.add_task_type("apply_fluxes", std::bind_front(&FluxCorrection::apply_fluxes, this));
-  if (!program.fields[state_.index].is_admissible) return;
+  if (!can_reject(program)) return;
   rejection_task_ =
       program.add_task_type("apply_rejected_fluxes", std::bind_front(&FluxCorrection::apply_rejected_fluxes, this));
+}
+
+bool FluxCorrection::can_reject(const Program& program) const {
+  const FieldSpec& spec = program.fields[state_.index];
+  return spec.is_admissible || (follows_stages && needs_sign_limits(spec));
 }
 
 /// In a subcycle a fine patch sends the fluxes of each substep separately, so it needs no flux register.
@@ -166,7 +172,7 @@ void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builde
       for (int substep = 0; substep < count_fine_substeps(link); ++substep) {
         builder.receives(link.id, get_channel(stage, substep).get_receive_tag(link));
       }
-      if (stage.program.fields[state_.index].is_admissible) builder.sends(link.id, get_rejection_tag(stage, link));
+      if (can_reject(stage.program)) builder.sends(link.id, get_rejection_tag(stage, link));
     }
   }
   // After the task that applies fluxes, for which the finer neighbors wait.
@@ -183,7 +189,7 @@ void FluxCorrection::declare_tasks(const PatchStage& stage, StageBuilder& builde
 
 bool FluxCorrection::awaits_rejection(const PatchStage& stage, const Link& link) const {
   // A coarser neighbor answers once for two substeps.
-  return stage.program.fields[state_.index].is_admissible && get_flux_role(stage, link) == FluxRole::kSender &&
+  return can_reject(stage.program) && get_flux_role(stage, link) == FluxRole::kSender &&
          (!scope.is_in_subcycle || !link.is_coarser() || stage.get_cursor().substep % 2 == 1);
 }
 
@@ -231,23 +237,32 @@ void FluxCorrection::apply_fluxes(const PatchStage& stage, TaskContext& task) co
   if (spec.is_admissible) {
     for_each_sender([&](const Link& /*link*/, const LinkFaces& faces) { saved_cells.save_box(faces.get_cells()); });
   }
-  thread_local std::vector<double> buffer;
+  const bool keeps_signs = follows_stages && needs_sign_limits(spec);
+  thread_local std::vector<double> buffer, uncorrected;
+  if (keeps_signs) uncorrected.assign(state.origin, state.origin + spec.count_values(spec.owned_box));
   for_each_sender([&](const Link& link, const LinkFaces& faces) {
     faces.add_fluxes(spec, stage.get_geometry(), compute_excess(stage, task, link, buffer), state);
   });
+  std::vector<double> rejected_shares;
+  if (keeps_signs)
+    redistribute_correction(spec, stage.get_geometry(), uncorrected.data(), state.origin, &rejected_shares);
   const std::vector<Index> rejected_cells = saved_cells.list_invalidated_cells();
   // The messages stay empty.
-  if (rejected_cells.empty()) return;
+  if (rejected_cells.empty() && rejected_shares.empty()) return;
   saved_cells.restore_cells(rejected_cells);
+  const auto get_rejected_share = [&](const Index& cell, int component) -> double {
+    if (keeps_signs) return *make_view(rejected_shares.data(), spec.owned_box).get_address(cell, component);
+    return std::ranges::binary_search(rejected_cells, cell) ? 1 : 0;
+  };
   for_each_sender([&](const Link& link, const LinkFaces& faces) {
     const OutputView excess = compute_excess(stage, task, link, buffer);
     const MutableBytes message =
         task.send(link.id, get_rejection_tag(stage, link), spec.count_values(faces.box) * sizeof(double));
     const OutputView rejected = make_view(view_as<double>(message).data(), faces.box);
     faces.box.for_each_index([&](const Index& face) {
-      const bool is_rejected = std::ranges::binary_search(rejected_cells, faces.get_cell(face));
       for (int component = 0; component < spec.component_count; ++component) {
-        *rejected.get_address(face, component) = is_rejected ? -*excess.get_address(face, component) : 0;
+        const double share = get_rejected_share(faces.get_cell(face), component);
+        *rejected.get_address(face, component) = share > 0 ? -share * *excess.get_address(face, component) : 0;
       }
     });
   });
@@ -266,7 +281,8 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
   const OutputView state = view_field(spec, task.write_block(get_current_block(state_)));
   SavedCells saved_cells(spec, state);
   for (const auto& [link, message] : messages) saved_cells.save_box(LinkFaces(stage, *link, fluxes_).get_cells());
-  std::vector<double> buffer;
+  std::vector<double> buffer, uncorrected;
+  if (!spec.is_admissible) uncorrected.assign(state.origin, state.origin + spec.count_values(spec.owned_box));
   for (const auto& [link, message] : messages) {
     const LinkFaces faces(stage, *link, fluxes_);
     const FieldSpec& flux = fluxes_[faces.axis];
@@ -281,6 +297,7 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
     faces.add_fluxes(spec, stage.get_geometry(), excess, state);
   }
   // The amount that returns can have left the cell at the face in the second substep.
+  if (!spec.is_admissible) return redistribute_correction(spec, stage.get_geometry(), uncorrected.data(), state.origin);
   for (const Index& cell : saved_cells.list_invalidated_cells()) {
     if (mix_until_admissible(spec, stage.get_geometry(), state, cell) || !spec.unrepaired_cells_block) continue;
     const BlockId block = *spec.unrepaired_cells_block;

@@ -1,6 +1,7 @@
 // Replaces the flux through a coarse patch's face by the average of its finer neighbors' fluxes. At a connection
 // with a transform, patches of one level also compute different fluxes, and that of the upper face is used by both.
 // A cell that the replacement would make inadmissible keeps its own fluxes, and returns the difference to the senders.
+// So does a patch that cannot keep a sign after the stages of a subcycle.
 // See journal/bugs/mesh/inadmissible-values.md.
 #pragma once
 
@@ -61,6 +62,9 @@ class FluxCorrection : public Operation {
   void declare_tasks(const PatchStage& stage, StageBuilder& builder) const final;
   [[nodiscard]] bool can_prefetch() const final { return false; }
 
+  /// Set for the stages of a subcycle. See component_signs.h.
+  bool follows_stages = false;
+
  private:
   virtual void declare_flux_reads(StageBuilder& builder) const = 0;
   /// The time-integrated fluxes, valid at least on that face of the patch.
@@ -71,6 +75,8 @@ class FluxCorrection : public Operation {
   [[nodiscard]] int count_fine_substeps(const Link& link) const {
     return scope.is_in_subcycle && link.is_finer() ? 2 : 1;
   }
+  /// True if a receiver answers with the fluxes that it rejects.
+  [[nodiscard]] bool can_reject(const Program& program) const;
   void send_fluxes(const PatchStage& stage, TaskContext& task) const;
   /// The flux over `link` minus the patch's own, on the faces that it covers. Stored in `storage`.
   [[nodiscard]] OutputView compute_excess(const PatchStage& stage, const TaskContext& task, const Link& link,

@@ -321,8 +321,8 @@ bool is_flux_update_correction(const Operation& operation) {
   return dynamic_cast<const FluxUpdateCorrection*>(&operation) != nullptr;
 }
 
-std::unique_ptr<Operation> create_flux_update_correction(const Program& program, Field output,
-                                                         std::vector<FluxTerm> terms) {
+std::unique_ptr<FluxCorrection> create_flux_update_correction(const Program& program, Field output,
+                                                              std::vector<FluxTerm> terms) {
   return std::make_unique<FluxUpdateCorrection>(program, output, std::move(terms));
 }
 

@@ -58,7 +58,7 @@ class BoundaryFluxLayout {
 [[nodiscard]] std::optional<FluxStage> find_flux_stage(const Operation& operation);
 [[nodiscard]] bool is_flux_update_correction(const Operation& operation);
 /// Corrects `output` for all `terms` at once.
-[[nodiscard]] std::unique_ptr<Operation> create_flux_update_correction(const Program& program, Field output,
-                                                                       std::vector<FluxTerm> terms);
+[[nodiscard]] std::unique_ptr<FluxCorrection> create_flux_update_correction(const Program& program, Field output,
+                                                                            std::vector<FluxTerm> terms);
 
 }  // namespace nudge::mesh

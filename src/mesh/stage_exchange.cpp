@@ -1,25 +1,28 @@
 #include "mesh/stage_exchange.h"
 
+#include "mesh/component_signs.h"
 #include "mesh/flux_update.h"
 #include "mesh/kernel_operation.h"
 
 namespace nudge::mesh {
 namespace {
 
-/// Doubles the increments of `values` over `base`, except in cells that this would make inadmissible.
-void extrapolate_values(const Topology& topology, const FieldSpec& field, ConstBytes base, MutableBytes values) {
+/// Sets `values`, which are a copy of `stage`, to twice its increments over `base`, as far as the cells stay valid.
+void extrapolate_values(const Topology& topology, const FieldSpec& field, const InputView& base, const InputView& stage,
+                        const OutputView& values) {
   if (field.restriction != Restriction::kMean) return;
-  const InputView start = view_field(field, base);
-  const OutputView stage = view_field(field, values);
   const Box unsent_box = field.grow_box(field.owned_box, -get_send_depth(topology, field));
   std::vector<double> components(field.component_count);
+  const bool keeps_signs = needs_sign_limits(field);
+  ExtrapolationLimiter limiter(field, base, stage);
   field.owned_box.for_each_index([&](const Index& cell) {
     if (unsent_box.contains_index(cell)) return;
     for (int component = 0; component < field.component_count; ++component)
-      components[component] = 2 * *stage.get_address(cell, component) - *start.get_address(cell, component);
+      components[component] = 2 * *stage.get_address(cell, component) - *base.get_address(cell, component);
     if (field.is_admissible && !is_cell_admissible(field, components.data(), 1)) return;
+    if (keeps_signs) limiter.limit_cell(cell, components);
     for (int component = 0; component < field.component_count; ++component)
-      *stage.get_address(cell, component) = components[component];
+      *values.get_address(cell, component) = components[component];
   });
 }
 
@@ -126,7 +129,8 @@ void StageExchange::send_halos(const PatchStage& stage, TaskContext& task) const
     buffers[slot].assign(view_as<double>(values).begin(), view_as<double>(values).end());
     const MutableBytes scaled = as_writable_bytes(std::span(buffers[slot]));
     // At the midpoint, (B + B_end) / 2 + (Y - B) / 2 is the mean of Y and B_end.
-    receiver == kCoarser ? extrapolate_values(stage.program.topology, spec, base, scaled)
+    receiver == kCoarser ? extrapolate_values(stage.program.topology, spec, view_field(spec, base),
+                                              view_field(spec, values), view_field(spec, scaled))
                          : average_values(spec, base, scaled);
     sources.push_back(view_field(spec, ConstBytes(scaled)));
   }

@@ -58,8 +58,8 @@ stable dt. A program fails if a stored value leaves the initial range by 1e-12, 
 
 I expected no failure without a correction. Nearly all are advection. The stage that a fine patch sends to a coarser one
 is extrapolated to twice its dt, and reaches -0.44 at a front, which only `is_admissible` prevents. A sender cannot tell
-that front from a smooth change of sign, so this is unchanged. The two new failures are -2.5e-4 and -6e-6, in upwind
-advection.
+that front from a smooth change of sign, so this fix left that. The two new failures are -2.5e-4 and -6e-6, in upwind
+advection. [A later fix](subcycled-stages-undershoot.md) removes both kinds.
 
 **Limit.** A source term between the stages can move a stage out of that range, and the correction is then partial.
 
