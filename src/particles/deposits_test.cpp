@@ -149,8 +149,9 @@ TEST(Deposits, IntoSeveralFieldsReachTheMidpointHalosOfEach) {
   EXPECT_THAT(list_field_values(step, fields[1]), Each(DoubleNear(4, 1e-10)));
 }
 
-/// Has a fine stripe, and a beam that moves half a coarse cell per step and deposits a source of 1.
-std::vector<double> deposit_beam(bool is_subcycled, double deposit_fraction) {
+/// Has a fine stripe, and a beam that moves half a coarse cell per step and deposits a source of 1. If
+/// `splits_moves`, a coarse move deposits once for each fine substep.
+std::vector<double> deposit_beam(bool is_subcycled, double deposit_fraction, bool splits_moves = false) {
   struct Beam {
     std::array<double, 2> position;
     ParticleId id;
@@ -169,9 +170,12 @@ std::vector<double> deposit_beam(bool is_subcycled, double deposit_fraction) {
   const auto advance = [=](ParticleRegion& region) {
     const DepositView amounts = region.deposit(kDepositField);
     const double fraction = region.get_step_fraction();
+    const int part_count = splits_moves ? 2 >> region.get_geometry().level : 1;
+    const double part_fraction = fraction / part_count;
     region.update_particles(beam, [&](Beam& particle) {
       const auto [x, y] = particle.position;
-      amounts.add(std::array{x + deposit_fraction * fraction / 32, y}, fraction / 2048);
+      for (int part = 0; part < part_count; ++part)
+        amounts.add(std::array{x + (part + deposit_fraction) * part_fraction / 32, y}, part_fraction / 2048);
       particle.position[0] += fraction / 32;
     });
   };
@@ -319,6 +323,10 @@ TEST(Deposits, BeyondThePatchEqualThoseOfThePatchThatHoldsThePosition) {
 
 TEST(Deposits, OfABeamAtTheMiddleOfTheMoveAreNearlyEvenInASubcycle) {
   EXPECT_THAT(deposit_beam(true, 0.5), Each(DoubleNear(1, 0.02)));
+}
+
+TEST(Deposits, OfABeamAtEachFinestSubstepAreEvenInASubcycle) {
+  EXPECT_THAT(deposit_beam(true, 0, true), Each(DoubleNear(1, 1e-12)));
 }
 
 // Expected to fail: see the known issues in README.md.

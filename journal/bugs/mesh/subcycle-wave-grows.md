@@ -34,4 +34,23 @@ filter acts per substep, whatever dt is. The error of a wave of 48 cells after a
 
 It also turns a step from 0 to 1 into one from -0.075 to 1.075. Every subcycled program would pay that, so it was not built.
 
+**Reversible methods.** The literature has explicit local time stepping that conserves an energy: the recursive Verlet method of Piperno,
+and the leapfrog method of Diaz and Grote, with the stabilization of Grote, Michel and Sauter. A third model has 12 coarse and 16 fine
+cells. The table has the largest growth per step over 60 Courant numbers up to each limit, where 0 stands for less than 1e-7. The last
+two columns are after 40 steps at 0.5.
+
+| method | up to 0.25 | 0.5 | 1 | 1.5 | error of a uniform state | drift of the integral |
+|---|---|---|---|---|---|---|
+| Verlet, split by cells | 0 | 0 | 0 | 1.8e-2 | 0 | 9e-4 |
+| that, with a flux correction | 5.1e-6 | 8.8e-5 | 1.7e-3 | 3.0e-2 | 0 | rounding |
+| Verlet, split by faces | 0 | 0 | 3.6e-3 | 9.6e-3 | 4e-2 | rounding |
+| that, with one more coarse cell on the fine substep | 0 | 0 | 0 | 0 | 4e-2 | rounding |
+| leapfrog | 0 | 0 | 0 | 0.34 | not run | not run |
+| leapfrog, stabilized | 0 | 0 | 0 | 0 | not run | not run |
+
+A split is reversible because each part runs alone. A part that is conservative and keeps a uniform state must have the same flux through
+every face, and so cannot end at a level. Each split thus loses one of two properties that every subcycled program has now, and the correction
+that restores conservation restores the growth. The leapfrog method applies the wave operator, which is the product of two updates, to data that
+is set to 0 on one level. That needs a linear equation of second order, and the library has only flux functions. So none was built.
+
 **Test.** `KeepsAWaveWithoutDissipationBounded` is expected to fail.

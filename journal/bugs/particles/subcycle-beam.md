@@ -19,7 +19,24 @@ fine level. Both should be 1.
 | Coarse patches repeat their particle kernels with the finest substep. | 1 | 1 | 2^levels times the work. `get_step_fraction()` would differ between the kernels of one substep, so a kernel that takes a substep's amount from a field would silently take it several times. |
 | The kernel deposits at the middle of its move. | 0.984 to 1.016 | 1 | Only the program can do that. |
 
-So no fix keeps the documented meaning of a substep and of `add`. The gap is the error of the program's own first-order quadrature, and the last row removes most of it in the library too.
-The manual now advises it.
+**Attempt.** The fourth row was then built. `update_particles` held back the deposits of its function, projected each on the particle's move, and split it
+among the substeps of the finest level. The table has the range of the source with two levels. Three levels give the same.
 
-**Tests.** `OfABeamAreEvenInASubcycle` is expected to fail. `OfABeamAtTheMiddleOfTheMoveAreNearlyEvenInASubcycle` covers the advice.
+| kernel | as built | with the split |
+|---|---|---|
+| Deposits, and then moves. | 0.75 to 1.125 | 1 |
+| Moves, and then deposits. | 0.875 to 1.19 | 1 |
+| Deposits at the middle of its move. | 0.984 to 1.016 | 1 |
+| Deposits in one kernel, and moves in another. | 0.75 to 1.125 | 0.75 to 1.125 |
+| Uses `add_to_cell`. | 0.75 to 1.125 | 0.75 to 1.125 |
+| Splits each move itself, and deposits in each part. | 1 | 0.94 to 1.12 |
+
+One particle at the center of a cell then gave that cell 0.875 of its amount, or 0.81 with three levels. The first three programs took 15 to 45%
+longer, in one run each. So the split fixes one form of kernel, and makes a correct one wrong, because the library cannot tell a sample of a path from a
+position that the program means. It was dropped.
+
+No fix keeps the documented meaning of a substep and of `add`. The gap is the error of the program's own first-order quadrature, and the manual advises
+the last row, which is exact.
+
+**Tests.** `OfABeamAreEvenInASubcycle` is expected to fail. `OfABeamAtEachFinestSubstepAreEvenInASubcycle` and
+`OfABeamAtTheMiddleOfTheMoveAreNearlyEvenInASubcycle` cover the advice.
