@@ -32,7 +32,7 @@ by another 0.1. All rows but the first have the [third rule](shared-limiter-flat
 | **that, with whole vectors only** | 0 (0) | 2 (10) |
 
 A layout with only a part of the momenta broke the symmetry of a 3D gas by 5e-5. In all, 578 and 581 are negative now. The largest factor for which all coarse cells are positive needs no fit, but makes any data a gas
-without pressure in one cell. It was not built.
+without pressure in one cell. It was not built. Of 16,000 further gases in consistent units, none is negative only with the final rule.
 
 **Limit.** A gas in another order of components, or with other terms in its energy, has the second row. Gases that the common limiter
 makes negative mostly stay so. Only `is_admissible` knows the pressure.
