@@ -252,17 +252,21 @@ answer_idle_queries() {
 exit_if_job_ends() {
   local state
   state=$(get_job_state) && [[ $state != RUNNING ]] || return 0
-  kill -KILL "$responder_pid"
-  # Slurm starts no further step, so the script can no longer restart the nodes to archive their disks.
-  if ! has_live_node; then archive_remaining_commits; fi
+  if [[ -n ${responder_pid:-} ]]; then kill -KILL "$responder_pid"; fi
+  # Slurm starts no further step, so the script can no longer restart the nodes to archive their disks. A node that is
+  # still starting may exit without having done so.
+  while has_live_node; do sleep 0.5; done
+  archive_remaining_commits
   exit 0
 }
 
+# Retries until Slurm kills it: the archive may be unavailable, or another step may hold the locks.
 archive_remaining_commits() {
-  [[ -d $control_directory ]] && ! has_control_file settled || return 0
-  # The step `archive` has got the same SIGTERM, and may still hold the locks.
-  sleep 0.5
-  (archive_disks) >/dev/null
+  # The script deletes the control directory before it exits.
+  until [[ -d $archive_directory && ! -d $control_directory ]] || has_control_file settled; do
+    (archive_disks) >/dev/null && return
+    sleep 1
+  done
 }
 
 # Runs on each host, in a job step of its own, and ends the job if the script's host has failed. It archives the disks
@@ -290,6 +294,17 @@ monitor_host() {
         end_job_without_script $((own_step > step ? own_step : step))
       fi
     fi
+  done
+}
+
+# Only archives when the job ends. $1 is row or column: see start_backup_monitors.
+run_backup_monitor() {
+  trap '' USR1 INT
+  trap exit_if_job_ends TERM
+  touch "$control_directory/monitors/$SLURMD_NODENAME.$1"
+  while true; do
+    sleep 1000 &
+    wait $!
   done
 }
 
@@ -330,13 +345,41 @@ wait_for_step_start() {
   echo "warning: the step $3 has not started on all hosts within 30 s" >&2
 }
 
+# A reboot ends all steps of its host, and the job may end before they are replaced. So the hosts form a square, with one
+# step for each row and each column, and every other host keeps one of its two.
+start_backup_monitors() {
+  local width=1 index hosts axis
+  while ((width * width < $1)); do ((++width)); done
+  for axis in row column; do
+    for ((index = 0; index < width; ++index)); do
+      hosts=$(awk -v axis="$axis" -v width="$width" -v selected="$index" \
+        '(axis == "row" ? int((NR - 1) / width) : (NR - 1) % width) == selected' <<<"$step_hosts")
+      [[ -z $hosts ]] || run_on_hosts monitor "$hosts" bash "$control_directory/backup-monitor" "$axis" >/dev/null &
+    done
+  done
+}
+
+# On one host, no reboot can end a step alone. There the nodes start first, and stay step 0 for sattach and sstat.
+wait_for_node_step() {
+  while [[ $(squeue --steps --noheader --format=%j --jobs "$SLURM_JOB_ID") != *nodes* ]]; do sleep 0.5; done
+}
+
+# Sets monitor_pid.
 start_host_monitors() {
-  if ((SLURM_JOB_NUM_NODES == 1)); then
-    answer_idle_queries &
+  local task_count
+  if ((SLURM_JOB_NUM_NODES == 1 && restart_count == 0)); then
+    { wait_for_node_step && run_host_monitors; } &
+    monitor_pid=$!
     return
   fi
   run_host_monitors &
-  wait_for_step_start "$control_directory/monitors" "$(wc --lines <<<"$step_hosts")" monitor
+  monitor_pid=$!
+  task_count=$(wc --lines <<<"$step_hosts")
+  if ((task_count > 1)); then
+    start_backup_monitors "$task_count"
+    task_count=$((3 * task_count))
+  fi
+  wait_for_step_start "$control_directory/monitors" "$task_count" monitor
 }
 
 # Slurm sends a stop signal once, to the steps that exist then. This one has no other host, so it outlives a reboot.
@@ -346,11 +389,9 @@ record_stop_signal() {
   until ((${is_signalled:-0})) && touch "$NUDGE_STOP_FILE"; do sleep 0.2; done
 }
 
-# On one host, no reboot can end a step alone. There the nodes start first, and stay step 0 for sattach and sstat.
 start_signal_recorder() {
   {
-    while ((SLURM_JOB_NUM_NODES == 1)) &&
-      [[ $(squeue --steps --noheader --format=%j --jobs "$SLURM_JOB_ID") != *nodes* ]]; do sleep 0.5; done
+    if ((SLURM_JOB_NUM_NODES == 1)); then wait_for_node_step; fi
     run_on_hosts stop-signal "$script_host" bash -c "$(format_call record_stop_signal)"
   } &
   ((SLURM_JOB_NUM_NODES == 1)) || wait_for_step_start "$job_directory/listeners" 1 stop-signal
@@ -419,7 +460,8 @@ cancel_remaining_tasks() {
 
 prepare_control_directory() {
   mkdir -p "$control_directory"/{exited-tasks,exited-hosts,monitors,queries} &&
-    write_control_script epilog 'record_task_exit; report_end' && write_control_script monitor monitor_host
+    write_control_script epilog 'record_task_exit; report_end' && write_control_script monitor monitor_host &&
+    write_control_script backup-monitor "run_backup_monitor \"\$1\""
 }
 
 # Runs the nodes on step_hosts with layout_options, which may read task_hosts from descriptor 9, and sets exit_code.
@@ -432,7 +474,6 @@ run_nodes() {
   stop_monitor_restarts
   former_monitor_steps=$(list_steps monitor) || true
   start_host_monitors
-  monitor_pid=$!
   cancel_steps <<<"$former_monitor_steps"
   # A stop signal must not kill a node before it has installed its handler.
   srun "${survival_options[@]}" --job-name=nodes --task-epilog="$control_directory/epilog" "${layout_options[@]}" \
@@ -500,13 +541,17 @@ query_disks() {
 
 list_reporting_hosts() { cut --delimiter=' ' --fields=1 <<<"$1"; }
 
-# Writes to the archive what it lacks of this host's data directories.
+# Writes to the archive what it lacks of this host's data directories, and fails if it could not write all of that.
 archive_disks() {
-  local log
+  local log pid pids=() result=0
   for log in "$data_directory/$SLURMD_NODENAME"-[0-9]*/control.log; do
+    [[ -e $log ]] || continue
     "$program" archive --data-dir "${log%/*}" --archive "$archive_directory" &
+    pids+=($!)
   done
-  wait
+  # 75 means that a step needs the records of other directories.
+  for pid in "${pids[@]}"; do wait "$pid" || (($? == 75)) || result=1; done
+  return "$result"
 }
 
 # Prints one line for each task of the hosts $1.

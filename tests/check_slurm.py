@@ -13,6 +13,7 @@ from typing import Any
 
 import pytest
 
+from blocked_syncs import install_sync_blocker
 from cluster_harness import (BINARY_DIRECTORY, ENDLESS_STEP_COUNT, NUDGE, REPOSITORY, SMALL_WORKLOAD, ProcessGroup,
                              compute_reference, get_status, run_nudge, run_program, wait_until)
 from network_namespaces import IsolatedNetwork
@@ -366,6 +367,75 @@ def test_job_that_ends_while_its_disks_are_probed_archives_its_commits(four_host
         signal_node(list_node_pids(four_hosts, host_index)[0], signal.SIGKILL)
     wait_until((tmp_path / "probe").exists, "the script probes the disks")
     four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    campaign.check_archive_has_all_commits()
+
+
+def write_wrapper(directory: Path, blocked_command: str, commands: str) -> Path:
+    """Returns a program that runs the shell `commands` in place of `blocked_command` once the file `block` exists."""
+    wrapper = directory / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1" = {blocked_command} -a -e {directory}/block ] && '
+                       f'{{ touch {directory}/blocked; {commands}; exit 1; }}\nexec {NUDGE} "$@"\n')
+    wrapper.chmod(0o755)
+    return wrapper
+
+
+@pytest.mark.parametrize("blocked_command", ["status", "node"])
+def test_job_on_one_host_that_ends_during_a_restart_archives_its_commits(slurm: SlurmCluster, tmp_path: Path,
+                                                                         blocked_command: str) -> None:
+    """The job ends while the disks are probed, or while the next nodes load. Those then die."""
+    wrapper = write_wrapper(tmp_path, blocked_command, f"until [ -e {tmp_path}/ended ]; do sleep 0.1; done; sleep 2")
+    campaign = WatchedCampaign(slurm, tmp_path, "--ntasks=3", program=wrapper)
+    (tmp_path / "block").touch()
+    for pid in list_task_pids(slurm, campaign.job_id).values():
+        signal_node(pid, signal.SIGKILL)
+    wait_until((tmp_path / "blocked").exists, "the script restarts the nodes")
+    slurm.run_command("scontrol", "requeue", campaign.job_id)
+    (tmp_path / "ended").touch()
+    campaign.check_archive_has_all_commits()
+
+
+def test_job_that_ends_just_after_a_reboot_archives_its_commits(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    four_hosts.reset_hosts(3)
+    wait_until(lambda: not any(list_node_pids(four_hosts, index) for index in range(3)), "srun has killed the nodes")
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    four_hosts.start_slurmd(3, "-b")
+    campaign.check_archive_has_all_commits()
+
+
+def test_job_that_ends_archives_the_dead_nodes_of_hosts_with_a_live_one(four_hosts: SlurmCluster,
+                                                                        tmp_path: Path) -> None:
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4", "--ntasks-per-node=3")
+    for pid in [pid for host_index in range(4) for pid in list_node_pids(four_hosts, host_index)[:2]]:
+        signal_node(pid, signal.SIGKILL)
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    campaign.check_archive_has_all_commits()
+
+
+def test_job_that_ends_retries_the_archive_of_dead_nodes(four_hosts: SlurmCluster, tmp_path: Path) -> None:
+    wrapper = write_wrapper(tmp_path, "archive", "true")
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4", program=wrapper)
+    kill_nodes_without_restart(four_hosts)
+    (tmp_path / "block").touch()
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    wait_until((tmp_path / "blocked").exists, "the first attempt has failed")
+    # The other hosts fail meanwhile.
+    time.sleep(3)
+    (tmp_path / "block").unlink()
+    campaign.check_archive_has_all_commits()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Slurm kills all processes of the job after KillWait")
+@pytest.mark.parametrize("four_hosts", [{"kill_wait_s": 2}], indirect=True)
+def test_job_archives_its_commits_although_that_outlasts_kill_wait(four_hosts: SlurmCluster, tmp_path: Path,
+                                                                   monkeypatch: pytest.MonkeyPatch) -> None:
+    blocking_link = install_sync_blocker(tmp_path, monkeypatch)
+    four_hosts.environment.update({name: os.environ[name] for name in ("LD_PRELOAD", "BLOCKING_LINK")})
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    blocking_link.symlink_to("/archive/")
+    four_hosts.run_command("scontrol", "requeue", campaign.job_id)
+    wait_until(lambda: four_hosts.get_job_state(campaign.job_id) == "PENDING", "the job is requeued")
+    blocking_link.unlink()
     campaign.check_archive_has_all_commits()
 
 

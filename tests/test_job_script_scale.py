@@ -30,7 +30,8 @@ MOCKS = {
         echo "$name $(wc --lines <<<"$hosts")" >>steps
         case $name in
           stop-signal) touch "${NUDGE_STOP_FILE%/*}/listeners/host" ;;
-          monitor) cd "$(dirname "${*: -1}")/monitors" && xargs touch <<<"$hosts" ;;
+          monitor)
+            cd "$(dirname "$NUDGE_HEARTBEAT_FILE")/monitors" && sed "s/$/.${argument##*/}/" <<<"$hosts" | xargs touch ;;
           # A host that does not answer makes srun cancel the tasks of the others.
           probe) ! grep --quiet "$SILENT_HOST" <<<"$hosts" && sed 's/$/ paused 100 archived/' <<<"$hosts" ;;
           nodes)

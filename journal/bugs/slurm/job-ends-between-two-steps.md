@@ -15,8 +15,7 @@ if the script's host was down.
 
 The monitors now run until their successors have started, instead of ending with `srun`. One that ends a job without its script requeues it if its own disk is ahead, too.
 
-**What remains.** Archiving can take longer than `KillWait`. A reboot also ends the monitors' step, which the script starts again 5 s after its `srun` has returned, and only if all
-remaining hosts answer. A job on one host has no monitor step.
+Further cases are in [a later entry](job-ends-without-monitors.md).
 
 **Tests.** `test_job_that_ends_between_two_steps_archives_its_commits`, `test_job_that_ends_while_its_disks_are_probed_archives_its_commits` and
 `test_job_without_its_script_archives_the_commits_of_killed_nodes` failed without the fix, on Slurm 22.05. `test_requeued_job_archives_the_disks_of_the_former_one` now also kills the
