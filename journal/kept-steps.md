@@ -51,7 +51,6 @@ wrong clock postpone the archive. So an unknown age counts as infinite. That cos
 A node has computed its part of the last logged step, so the last commit that it knew is within the window of computation: 2 commits and 6 steps. Steps that
 the logged horizon has passed are left out. With large states the horizon follows each commit, which leaves about `--keep-last` steps.
 
-## Left
+## Fixed later
 
-`prune` on the directories of a few nodes of a large cluster cannot read the newest step. It trusts the last recovery.
-If all 3 copies of a record have been corrupted since, it can delete the last intact step. The run then computes the step again from the archive or from its start.
+`prune` on the directories of a few nodes of a large cluster trusted the last recovery, and [could delete the last intact step](bugs/retention/prune-of-few-directories.md).

@@ -20,6 +20,8 @@ void bind_options(CLI::App& command, PruneOptions& options) {
       ->check(require_integer(0));
   command.add_flag("--delete-outputs", options.deletes_marked_steps,
                    "Also delete the steps that the program has kept with keep_step");
+  command.add_flag("--assume-intact", options.assumes_intact_step,
+                   "Delete at once although the given directories hold only a part of the newest step");
   command.add_flag("--dry-run", options.is_dry_run, "Only say which steps would be deleted");
 }
 

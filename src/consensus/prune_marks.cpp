@@ -41,10 +41,10 @@ BufferChain encode_prune_mark(Disk& disk, RunId run_id, Generation generation) {
   return {Buffer::copy_from(std::as_bytes(std::span(text)))};
 }
 
-std::vector<PruneMark> read_prune_marks(Disk& disk) {
+std::vector<PruneMark> read_prune_marks(Disk& disk, std::string_view prefix) {
   std::vector<PruneMark> marks;
   for (const FileInfo& file : disk.list_files()) {
-    if (const std::optional<PruneRule> rule = parse_prune_rule(file.name, kPruneFilePrefix))
+    if (const std::optional<PruneRule> rule = parse_prune_rule(file.name, prefix))
       marks.push_back(read_prune_mark(disk, file.name, *rule));
   }
   return marks;
@@ -68,6 +68,12 @@ bool can_adopt_mark(const PruneMark& mark, RunId run_id, const Variables& variab
   const std::optional<ResumePoint> point = find_resume_point(variables);
   return point && (mark.run_id == RunId{} || mark.run_id == run_id) && is_mark_current(mark, point->generation) &&
          is_prune_rule_safe(mark.rule, variables, point->committed_step);
+}
+
+bool can_adopt_request(const PruneMark& request, RunId run_id, const Variables& variables) {
+  const std::optional<ResumePoint> point = find_resume_point(variables);
+  return point && request.run_id == run_id && !request.is_relocated &&
+         is_prune_rule_safe(request.rule, variables, point->committed_step);
 }
 
 }  // namespace nudge

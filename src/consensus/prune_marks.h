@@ -18,10 +18,18 @@ struct PruneMark {
   NUDGE_FIELDS(rule, run_id, generation, is_relocated)
 };
 
+/// Followed by the name of a PruneRule that `prune` has left to a resume, because it could not read the newest step.
+/// Such a request has the content of a mark, and deletes nothing until the log has its rule.
+inline constexpr const char* kPruneRequestPrefix = "prune-request-";
+
+[[nodiscard]] inline std::string format_prune_request_name(const PruneRule& rule) {
+  return kPruneRequestPrefix + format_prune_rule(rule);
+}
+
 /// The content of a mark on `disk`.
 [[nodiscard]] BufferChain encode_prune_mark(Disk& disk, RunId run_id, Generation generation);
-/// Blocks.
-[[nodiscard]] std::vector<PruneMark> read_prune_marks(Disk& disk);
+/// Of the files whose names begin with `prefix`. Blocks.
+[[nodiscard]] std::vector<PruneMark> read_prune_marks(Disk& disk, std::string_view prefix = kPruneFilePrefix);
 
 /// `marks_by_directory` has one element for each data directory with a log of the run. Returns the rules that all of
 /// them have, or that were written in one of them since `generation` began. Any other is from a pruned backup.
@@ -31,6 +39,8 @@ struct PruneMark {
 /// True if the running invocation would have adopted `mark`, had its node taken part in the restart of the log, and
 /// the consumers in `variables` still allow that.
 [[nodiscard]] bool can_adopt_mark(const PruneMark& mark, RunId run_id, const Variables& variables);
+/// The same for a request, which stays valid for later invocations.
+[[nodiscard]] bool can_adopt_request(const PruneMark& request, RunId run_id, const Variables& variables);
 
 /// Adds the safe ones of these rules to the variables of `run`, which is a ReplicatedState or a StoredRun.
 template <typename Run>

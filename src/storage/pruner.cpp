@@ -30,13 +30,38 @@ Pruner::Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::Corrup
       on_failure_(std::move(on_failure)),
       on_replacement_(std::move(on_replacement)),
       marks_(read_prune_marks(context.platform.disk)),
+      requests_(read_prune_marks(context.platform.disk, kPruneRequestPrefix)),
       pass_timer_(context.platform.clock, [this] { begin_pass(); }),
       mark_timer_(context.platform.clock, [this] { on_view(); }) {
   context.messenger.subscribe<DeleteCompactedSegment>(
       [this](NodeId, const DeleteCompactedSegment& order) { delete_compacted_segment(order); });
 }
 
+void Pruner::submit_requests() {
+  for (const PruneMark& request : std::exchange(requests_, {})) {
+    const Variables& variables = context_.control.get_variables();
+    const std::string key = format_prune_variable(request.rule).first;
+    const bool is_logged = variables.contains(key);
+    if (!is_logged && can_adopt_request(request, context_.control.get_run_tag().run_id, variables)) {
+      // A recovery reads the newest step, unless that is the final one.
+      const RunStatus status = context_.control.get_status();
+      if (status.state == RunState::kRunning && status.committed_step < context_.control.get_settings().final_step)
+        context_.control.forward_command({.kind = ClientCommand::Kind::kPrune, .name = key});
+      requests_.push_back(request);
+      mark_timer_.start(kMarkRetryInterval);
+      continue;
+    }
+    const std::string name = format_prune_request_name(request.rule);
+    if (!is_logged) {
+      context_.log(LogLevel::kWarning, "discarding {}: it is from a copy, or would delete a step that the run needs",
+                   name);
+    }
+    context_.platform.disk.remove(name, [](std::error_code) {});
+  }
+}
+
 void Pruner::on_view() {
+  submit_requests();
   for (const PruneMark& mark : std::exchange(marks_, {})) {
     const Variables& variables = context_.control.get_variables();
     const std::string key = format_prune_variable(mark.rule).first;

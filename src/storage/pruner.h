@@ -19,7 +19,8 @@ class Pruner {
   Pruner(StorageContext& context, ReplicaStore& store, StepCatalog::CorruptionHandler on_failure,
          std::function<void()> on_replacement);
 
-  /// Submits the rules of the marks that a late join has kept from the log, and deletes the marks that do not apply.
+  /// Submits the rules of the requests, and of the marks that a late join has kept from the log. Deletes those that do
+  /// not apply.
   void on_view();
   /// Sets the context's retention from the log, and starts compacting if there is a new rule.
   void update_retention();
@@ -31,6 +32,7 @@ class Pruner {
   [[nodiscard]] std::optional<SegmentId> find_blocked_output(const SegmentIndex& segment) const;
 
  private:
+  void submit_requests();
   void update_deletion_limit();
   void begin_pass();
   void compact_next_segment();
@@ -47,6 +49,7 @@ class Pruner {
   StepCatalog::CorruptionHandler on_failure_;
   std::function<void()> on_replacement_;
   std::vector<PruneMark> marks_;                       ///< Until the log has their rules, or they are deleted.
+  std::vector<PruneMark> requests_;                    ///< The same for kPruneRequestPrefix.
   std::optional<RetentionState> scheduled_retention_;  ///< The last one for which the deletion limit will rise.
   std::size_t rule_count_ = 0;
   std::vector<SegmentId> pending_segments_;  ///< Of the current pass over the store.

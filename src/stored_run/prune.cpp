@@ -182,13 +182,13 @@ std::string prune_run(const PruneOptions& options) {
     return "--keep-last or a consumer needs every step";
   }
   rule.keeps_marked_steps = needs_marked_steps(options, rule, run.variables);
-  if (stopped_run) stopped_run->check_newest_step();
+  const bool is_deferred = stopped_run && !stopped_run->check_newest_step() && !options.assumes_intact_step;
   // The coordinator would ignore the rule until the recomputation has ended.
   if (run.status.state == RunState::kRunning && !run.status.reason.empty())
     throw_error("nothing is deleted while the run is {}", run.status.reason);
   if (cluster) check_newest_committed_step(*cluster, run);
   if (options.is_dry_run) {
-    return fmt::format("would delete {}", describe_pruned_steps(rule));
+    return fmt::format("would delete {}{}", describe_pruned_steps(rule), is_deferred ? ", at the next resume" : "");
   }
 
   if (!archived_steps.empty()) check_is_writable(archive_directory);
@@ -199,13 +199,20 @@ std::string prune_run(const PruneOptions& options) {
                    [&](const StatusReply& reply) { return reply.variables.contains(key); });
   }
   try {
-    if (stopped_run) stopped_run->write_marks(rule);
+    if (stopped_run) is_deferred ? stopped_run->write_requests(rule) : stopped_run->write_marks(rule);
     if (!archived_steps.empty())
       prune_archive(archive_directory, archived_steps, rule, parse_marked_steps(run.variables));
-    if (stopped_run) stopped_run->prune_segments(parse_retention_state(run.variables));
+    if (stopped_run && !is_deferred) stopped_run->prune_segments(parse_retention_state(run.variables));
   } catch (const std::runtime_error& error) {
     throw IncompleteCommandError(
         fmt::format("the deletion of {} has begun, but is incomplete: {}", describe_pruned_steps(rule), error.what()));
+  }
+  if (is_deferred) {
+    return fmt::format(
+        "the next resume deletes {}{}. The given directories hold only a part of the newest step {}, so an older one "
+        "may be the last intact step. To delete them now, give all directories, or --assume-intact",
+        describe_pruned_steps(rule), archived_steps.empty() ? "" : ". They are deleted from the archive already",
+        stopped_run->get_logged_step());
   }
   return fmt::format("deleted {}{}", describe_pruned_steps(rule),
                      cluster ? ". The nodes free their space in the background" : "");

@@ -15,6 +15,7 @@ struct PruneOptions {
   std::optional<std::uint64_t> keep_last;
   std::optional<std::uint64_t> keep_every;
   bool deletes_marked_steps = false;  ///< Those of keep_step, unless the rule selects them.
+  bool assumes_intact_step = false;   ///< Of the newest step, if the stopped directories are too few to read it.
   bool is_dry_run = false;
 };
 

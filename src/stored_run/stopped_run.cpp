@@ -128,15 +128,15 @@ Step StoppedRun::get_logged_step() const {
   return directories_.empty() ? status_.status.committed_step : stored_->get_node_step();
 }
 
-void StoppedRun::check_newest_step() {
+bool StoppedRun::check_newest_step() {
   const Step step = get_logged_step();
   // `prune` reads the newest step of that archive itself.
-  if (has_given_archive_ && std::ranges::binary_search(stored_->get_archived_steps(), step)) return;
-  const bool has_copy_of_each_record = directories_.size() + kReplicaCount > member_count_;
-  if (!has_copy_of_each_record && !is_loss_possible_) return;
+  if (has_given_archive_ && std::ranges::binary_search(stored_->get_archived_steps(), step)) return true;
   // The nodes lack the newest step only if the run has continued from it in an archive.
   const std::string loss = stored_->verify_on_nodes(stored_->read_commit(step)).value_or(StepVerification{}).loss;
-  if (loss.empty()) return;
+  if (loss.empty()) return true;
+  const bool has_copy_of_each_record = directories_.size() + kReplicaCount > member_count_;
+  if (!has_copy_of_each_record && !is_loss_possible_) return false;
   if (has_all_directories()) throw_error("nothing is deleted, because the newest step {} is damaged: {}", step, loss);
   throw_error(
       "nothing is deleted, because the newest step {} may be damaged: {}. Give the directories of all {} nodes, or "
@@ -144,24 +144,35 @@ void StoppedRun::check_newest_step() {
       step, loss, member_count_);
 }
 
-void StoppedRun::write_marks(const PruneRule& rule) const {
+void StoppedRun::write_to_directories(
+    const std::function<void(const std::filesystem::path&, const BufferChain& mark)>& write_files) const {
   const StoredRun& run = stored_->get_run();
-  // prune_segments also applies the earlier rules, which a directory may have missed.
-  const std::vector<PruneRule> earlier_rules = parse_retention_state(status_.variables).prune_rules;
   for (const std::filesystem::path& directory : directories_) {
     const BufferChain mark =
         encode_prune_mark(*open_directory_read_only(directory), run.run_id, run.position.generation);
-    DirectoryWriter writer(directory);
-    const std::error_code error = capture_error([&] {
-      for (const PruneRule& earlier_rule : earlier_rules) {
-        // Rewriting the mark of a pruned backup would make its rule binding.
-        const std::string name = format_prune_file_name(earlier_rule);
-        if (!exists(directory / name)) writer.replace_file(name, mark);
-      }
-      writer.replace_file(format_prune_file_name(rule), mark);
-    });
-    if (error) throw_error("cannot write to {}: {}", directory.string(), error.message());
+    if (const std::error_code error = capture_error([&] { write_files(directory, mark); }))
+      throw_error("cannot write to {}: {}", directory.string(), error.message());
   }
+}
+
+void StoppedRun::write_requests(const PruneRule& rule) const {
+  write_to_directories([&](const std::filesystem::path& directory, const BufferChain& mark) {
+    DirectoryWriter(directory).replace_file(format_prune_request_name(rule), mark);
+  });
+}
+
+void StoppedRun::write_marks(const PruneRule& rule) const {
+  // prune_segments also applies the earlier rules, which a directory may have missed.
+  const std::vector<PruneRule> earlier_rules = parse_retention_state(status_.variables).prune_rules;
+  write_to_directories([&](const std::filesystem::path& directory, const BufferChain& mark) {
+    DirectoryWriter writer(directory);
+    for (const PruneRule& earlier_rule : earlier_rules) {
+      // Rewriting the mark of a pruned backup would make its rule binding.
+      const std::string name = format_prune_file_name(earlier_rule);
+      if (!exists(directory / name)) writer.replace_file(name, mark);
+    }
+    writer.replace_file(format_prune_file_name(rule), mark);
+  });
 }
 
 void StoppedRun::prune_segments(const RetentionState& retention) const {

@@ -24,14 +24,20 @@ class StoppedRun {
   /// True if there are data directories, and the log of each was copied or restored.
   [[nodiscard]] bool are_logs_copied() const;
 
-  /// Throws unless the newest logged step, from which a resume continues, is intact in the directories or the archive.
-  /// If they are too few to hold a whole step, the log decides, as in a running cluster.
-  void check_newest_step();
+  /// True if the newest logged step, from which a resume continues, is intact in the directories or the archive. False
+  /// if they are too few to tell. Throws if it is damaged, or if the log shows that it may be.
+  [[nodiscard]] bool check_newest_step();
+  /// Leaves `rule` to the next resume. See kPruneRequestPrefix.
+  void write_requests(const PruneRule& rule) const;
   /// Before any deletion, so that an interrupted command leaves no step that is listed as saved and is not.
   void write_marks(const PruneRule& rule) const;
   void prune_segments(const RetentionState& retention) const;
 
  private:
+  /// Calls `write_files` with the content of a mark for each directory.
+  void write_to_directories(
+      const std::function<void(const std::filesystem::path&, const BufferChain& mark)>& write_files) const;
+
   std::vector<std::filesystem::path> directories_;
   std::deque<EndpointFile> locks_;
   std::size_t member_count_ = kMinNodeCount;
