@@ -1,10 +1,7 @@
 """Every node of a cluster that is too small shows the pause."""
 
-import pytest
-
 from cluster_harness import BINARY_DIRECTORY, run_program
 
 
-@pytest.mark.xfail(strict=False, reason="a node that reaches its coordinator again shows no pause for a moment")
 def test_node_shows_the_pause_just_after_it_reaches_the_other_survivor():
     run_program(BINARY_DIRECTORY / "fault_campaign", "--late-nodes", "--stalls", "--first-seed", 210040, "--seeds", 1)

@@ -272,8 +272,10 @@ Duration Bootstrapper::get_startup_timeout() const {
 bool Bootstrapper::is_invocation_unfinished() const {
   const std::vector<const JoinRequest*> joiners = select_main_run(joiners_.get_joiners());
   const std::optional<LatestLog> latest = find_latest_log(joiners);
-  if (!latest || latest->log.has_outcome) return false;
+  if (!latest) return false;
   const VoterQuorum quorum = match_voters(latest->log, joiners);
+  // After a stop, a Rewind restarts the members to compute the last step for the archive.
+  if (latest->log.has_outcome) return latest->log.is_rewound && options_.has_been_member && quorum.is_sufficient();
   // Without half of the voters, the others cannot have logged an end.
   return find_member_epoch(joiners) != Epoch{} || 2 * quorum.intact_ids.size() >= quorum.configuration.size();
 }

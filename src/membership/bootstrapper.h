@@ -26,7 +26,8 @@ class Bootstrapper {
 
   /// Begins a round if the joiners allow one. Otherwise returns why not. `former` are the members of the last epoch.
   RootAnnouncement attempt_bootstrap(bool is_founder, std::span<const Member> former);
-  /// True if a joiner is a member that has seen no end, or if the joiners' logs show that there was none.
+  /// True if a joiner is a member that has seen no end, if the joiners' logs show that there was none, or if they have
+  /// a quorum for the recomputation that follows a stop.
   [[nodiscard]] bool is_invocation_unfinished() const;
   void handle_run_notice(const Address& voter_address);
   void handle_link_failure(NodeId peer, const Address& address, LinkFailure failure);

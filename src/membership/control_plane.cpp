@@ -237,7 +237,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     join_client_.update_log_stamp();
     if (state_ && std::exchange(has_unsaved_state_, false)) replica_.save_state(*state_, [] {});
     notify_observer();
-    shutdown_.handle_tick(tree_.get_route().has_coordinator() || tree_.get_route().root.is_unfinished);
+    shutdown_.handle_tick(tree_.get_route());
   }
 
   void handle_server_change() {
@@ -299,6 +299,7 @@ class ReplicatedControlPlane final : public ControlPlane {
   [[nodiscard]] bool can_end_pause() const {
     const Route& route = tree_.get_route();
     if (!route.has_coordinator() || !state_) return route.has_coordinator();
+    if (tree_.is_route_unanswered()) return false;
     return (state_->position.generation == route.root.generation && state_->position.term == route.root.term) ||
            platform_.clock.get_time() - last_leaderless_time_ > options_.timeouts.startup;
   }

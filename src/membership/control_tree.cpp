@@ -451,6 +451,10 @@ bool ControlTree::is_route_confirmed() const {
                                     : now < parent_->deadline;
 }
 
+bool ControlTree::is_route_unanswered() const {
+  return parent_ && !(parent_->confirmation_time && is_route_confirmed());
+}
+
 bool ControlTree::is_current() const {
   if (!route_.has_coordinator() || !state_ || state_->position.generation != route_.root.generation) return false;
   return is_route_confirmed() &&

@@ -69,6 +69,8 @@ class ControlTree {
   [[nodiscard]] bool is_own_address(const Address& address) const;
   /// True if the route to a coordinator was confirmed recently, and the state is as new as all on it were then.
   [[nodiscard]] bool is_current() const;
+  /// True until the parent has answered a recent message. The route may then be from one that a partition has delayed.
+  [[nodiscard]] bool is_route_unanswered() const;
   [[nodiscard]] const HistoryGuard& get_history_guard() const { return guard_; }
   /// How long the route has had no coordinator.
   [[nodiscard]] Duration get_leaderless_time() const;

@@ -114,7 +114,9 @@ void RootRole::update_announcement() {
   RootAnnouncement announcement = bootstrapper_.attempt_bootstrap(tree_.is_founder(), former);
   if (tree_.get_leaderless_time() < options_.timeouts.get_election_grace_period() && !announcement.is_refusal)
     announcement = {};
-  announcement.is_unfinished = announcement.state == RootState::kPaused && bootstrapper_.is_invocation_unfinished();
+  const bool is_restarting = announcement.state == RootState::kForming && options_.has_been_member;
+  announcement.is_unfinished =
+      (announcement.state == RootState::kPaused || is_restarting) && bootstrapper_.is_invocation_unfinished();
   if (const std::optional<HandoverCause> cause = bootstrapper_.take_handover_request()) tree_.lower_root_rank(*cause);
   tree_.set_announcement(std::move(announcement));
 }

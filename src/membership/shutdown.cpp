@@ -18,6 +18,7 @@ Shutdown::Shutdown(const Platform& platform, const Timeouts& timeouts, const Con
       phase_time_(platform.clock.get_time()),
       log_available_time_(phase_time_),
       invocation_contact_time_(phase_time_),
+      unfinished_time_(phase_time_),
       phase_timer_(platform.clock, [this] { handle_phase_timeout(); }),
       drain_exit_timer_(platform.clock,
                         [this] { platform_.process.exit(ExitCode::kFinished, "this node is drained"); }),
@@ -77,13 +78,16 @@ void Shutdown::begin_lingering() {
   enter_phase(Phase::kLingering, exit_request_time_ ? Duration::zero() : timeouts_.get_election_grace_period());
 }
 
-void Shutdown::handle_tick(bool is_invocation_present) {
+void Shutdown::handle_tick(const Route& route) {
   if (!hooks_.exit_process || has_left_) return;
   const TimePoint now = platform_.clock.get_time();
-  if (is_invocation_present) invocation_contact_time_ = now;
+  if (route.has_coordinator() || route.root.is_unfinished) invocation_contact_time_ = now;
+  if (route.root.is_unfinished) unfinished_time_ = now;
   if (control_.is_log_available()) log_available_time_ = now;
   const Duration unavailable_time = now - std::max(log_available_time_, phase_time_);
-  const bool is_log_lost = unavailable_time >= timeouts_.first_contact + timeouts_.get_election_grace_period();
+  const Duration log_timeout = timeouts_.first_contact + timeouts_.get_election_grace_period();
+  const Duration restart_timeout = 3 * timeouts_.absent_voter;
+  const bool is_log_lost = unavailable_time >= log_timeout;
   if (phase_ == Phase::kCompleting && hooks_.needs_log && is_log_lost) {
     if (outcome_ != Outcome::kFailed) return exit_without_log(ExitCause::kLogLost);
     mark_end_steps([] {});
@@ -91,9 +95,11 @@ void Shutdown::handle_tick(bool is_invocation_present) {
   }
   if (has_ended()) return;
   if (hooks_.has_seen_end && !feed_.get_view()) {
-    if (is_log_lost) exit_without_log(ExitCause::kLogLost);
+    // The restart of the log after a Rewind first waits for the nodes that have died meanwhile.
+    const bool awaits_restart = now - unfinished_time_ < log_timeout && unavailable_time < restart_timeout;
+    if (is_log_lost && !awaits_restart) exit_without_log(ExitCause::kLogLost);
   } else if (hooks_.may_have_missed_end && !feed_.get_view() &&
-             std::min(unavailable_time, now - invocation_contact_time_) >= 3 * timeouts_.absent_voter) {
+             std::min(unavailable_time, now - invocation_contact_time_) >= restart_timeout) {
     // Nodes that were only restarting would have started the log by now.
     exit_without_log(ExitCause::kLogLost);
   } else if (exit_request_time_ && now - *exit_request_time_ >= timeouts_.sync &&

@@ -25,8 +25,7 @@ class Shutdown {
   /// Saves a new outcome of the invocation.
   void follow_state();
   /// Ends the waits that need a log which is unavailable.
-  /// `is_invocation_present` says that this node's tree has a coordinator, or RootAnnouncement::is_unfinished.
-  void handle_tick(bool is_invocation_present);
+  void handle_tick(const Route& route);
   /// Leaves the cluster, and exits once the disk has the marks or has timed out.
   void exit_without_log(ExitCause cause);
   /// Restarts an evicted node and ends a drained one.
@@ -74,7 +73,8 @@ class Shutdown {
   bool has_left_ = false;  ///< Can happen in any phase.
   TimePoint phase_time_;
   TimePoint log_available_time_;       ///< The last tick at which the log was available, or the start.
-  TimePoint invocation_contact_time_;  ///< The same for the argument of handle_tick.
+  TimePoint invocation_contact_time_;  ///< The same for a coordinator, or RootAnnouncement::is_unfinished.
+  TimePoint unfinished_time_;          ///< The same for RootAnnouncement::is_unfinished alone.
   std::optional<TimePoint> exit_request_time_;
   Timer phase_timer_;
   Timer drain_exit_timer_;

@@ -176,8 +176,8 @@ void NodeSupervisor::exit_without_log() {
   if (!telemetry_.is_final()) write_report();
   if (config_.run.archive_directory.empty()) return exit_with_outcome(status);
   host_.get_process().exit(ExitCode::kResumable,
-                           fmt::format("too few nodes remain to confirm that step {} is archived. It is on the nodes' "
-                                       "disks, and the same command archives it",
+                           fmt::format("too few nodes remain to confirm that step {} is archived. The same command "
+                                       "archives it from the nodes' disks, and computes lost records again",
                                        status.committed_step));
 }
 

@@ -33,8 +33,10 @@ void PauseChecker::check_state() {
   for (const Machine* machine : machines) {
     const RunStatus status = SimulatedCluster::find_node(*machine)->get_control().get_status();
     if (status.state == RunState::kFinished || (status.state == RunState::kPaused && !status.reason.empty())) continue;
-    report_violation("{} reports no pause with a reason, although only {} nodes have been running for {:.0f} s",
-                     machine->get_name(), machines.size(), to_seconds(kDetectionTimeout));
+    report_violation(
+        "{} reports no pause with a reason, although only {} nodes have been running for {:.0f} s. "
+        "It shows \"{}\" with the coordinator \"{}\"",
+        machine->get_name(), machines.size(), to_seconds(kDetectionTimeout), status.reason, status.coordinator);
   }
 }
 
