@@ -8,6 +8,7 @@ import pytest
 
 from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster,
                              ProcessGroup, get_status, run_nudge, wait_until)
+from stored_logs import read_logged_step
 from test_archive_faults import preload_library
 from test_damaged_storage import check_export, run_steps
 from test_run_key import NodeLauncher, kill_nodes
@@ -85,7 +86,7 @@ def test_resume_archives_the_step_of_a_stop_without_quorum(processes, tmp_path):
     [run] = stop_during_outage(processes, tmp_path, "run")
     kill_nodes([run])
     (tmp_path / "unmounted").rename(tmp_path / "archive")
-    step = get_status("--data-dir", tmp_path / "data")["committed_step"]
+    step = read_logged_step(*tmp_path.glob("data/n*"))
     run_steps(tmp_path / "data", step + 20)
     check_export(step, tmp_path, "--archive", tmp_path / "archive")
 

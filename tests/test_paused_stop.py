@@ -10,6 +10,7 @@ import pytest
 from blocked_syncs import install_sync_blocker
 from cluster_harness import (ENDLESS_STEP_COUNT, EXIT_RESUMABLE, SMALL_WORKLOAD, BackgroundProcess, LocalCluster,
                              ProcessGroup, get_status, run_nudge, wait_until)
+from stored_logs import read_logged_step
 from test_archive_faults import preload_library
 from test_archive_retries import block_file_creation
 from test_damaged_storage import check_export
@@ -66,7 +67,7 @@ def test_stop_of_paused_run_returns_an_acknowledged_step(processes: ProcessGroup
     message = run_nudge("stop", *cluster.get_connect_arguments()).stderr
     cluster.run.wait_for_exit(EXIT_RESUMABLE)
 
-    resume_step = cluster.get_status()["committed_step"]
+    resume_step = read_logged_step(*data_directory.glob("n*"))
     note = f"note: a resume continues from step {resume_step}, whose commit may be on fewer than 3 disks until then\n"
     assert message == (note if resume_step > acknowledged_step else "") + f"stopped at step {acknowledged_step}\n"
     for step in (acknowledged_step, resume_step):
@@ -153,7 +154,7 @@ def test_resume_keeps_the_step_that_only_other_nodes_than_the_first_have_marked(
         node.wait_for_stderr("lacks steps")
     kill_nodes(survivors)
     (tmp_path / "unmounted").rename(tmp_path / "archive")
-    resume_step = get_status("--data-dir", tmp_path / "data")["committed_step"]
+    resume_step = read_logged_step(*tmp_path.glob("data/n*"))
     launcher.run_nodes("data", "--scale", 3, "--steps", resume_step + 20, "--archive", tmp_path / "archive")
     for step in (int(re.findall(r"stopped at step (\d+)", message)[0]), resume_step):
         check_export(step, tmp_path, "--archive", tmp_path / "archive")

@@ -94,7 +94,7 @@ def fork_from_old_copy(processes, data_directory, tmp_path):
 
 def test_logs_that_a_forced_restart_has_missed_remain_the_newest(processes, data_directory, tmp_path):
     fork_directories = fork_from_old_copy(processes, data_directory, tmp_path)
-    expected_step = get_status("--data-dir", data_directory)["committed_step"]
+    expected_step = get_status("--data-dir", data_directory / "n01", data_directory / "n02")["committed_step"]
     assert expected_step > LOGGED_STEP
     # The fork then has had more restarts than the original.
     for _ in range(2):

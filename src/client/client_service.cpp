@@ -312,7 +312,7 @@ void ClientService::answer_commits_request(NodeId client, const CommitsRequest& 
     const Step next_step = reply.commits.empty() ? request.first_step : reply.commits.back().step + 1;
     reply.is_last = telemetry_.is_final() && has_ended(reply.status.state) && next_step > reply.status.committed_step;
     if (reply.status.state == RunState::kPaused) reply.stop_reason = stop_reason_;
-    if (request.needs_totals || reply.is_last) reply.totals = telemetry_.get_totals();
+    if (request.needs_totals || reply.is_last || !reply.stop_reason.empty()) reply.totals = telemetry_.get_totals();
     if (view_) reply.epoch = view_->get_epoch();
     if (view_) reply.final_step = node_.get_control().get_settings().final_step;
     if (reply.commits.empty())

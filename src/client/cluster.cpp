@@ -105,6 +105,7 @@ StoredCluster Cluster::open_directories() { return open_pinned_directories(locat
 StoredCluster Cluster::open_pinned_directories(const std::vector<std::filesystem::path>& directories) {
   StoredCluster stored(directories, needed_step_);
   if (!stored.has_run()) return stored;
+  stored.omit_unconfirmed_commits();
   const StoredRun& run = stored.get_run();
   // Before the first commit, another founding may supersede the stored one.
   const bool has_commit = run.committed_step > parse_retention_state(run.variables).origin_step;
@@ -431,6 +432,8 @@ StatusReply Cluster::get_status() {
   StoredCopyCount count = stored.count_copies();
   reply.min_copies = count.min_copies;
   reply.copy_warnings = std::move(count.warnings);
+  if (const std::optional<Step> step = stored.get_unconfirmed_step())
+    reply.copy_warnings.push_back(describe_unconfirmed_step(*step));
   reply.archive_warnings = stored.list_archive_warnings();
   return reply;
 }

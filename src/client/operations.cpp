@@ -108,10 +108,7 @@ RunStatus stop_paused_nodes(Cluster& cluster, StatusReply reply) {
                 known_count);
   }
   // The lost nodes may have acknowledged those commits, so a resume and the archive keep them too.
-  if (logged_step > reply.status.committed_step) {
-    print_to_stderr("note: a resume continues from step {}, whose commit may be on fewer than {} disks until then\n",
-                    logged_step, kMinNodeCount);
-  }
+  if (logged_step > reply.status.committed_step) print_to_stderr("note: {}\n", describe_unconfirmed_step(logged_step));
   return reply.status;
 }
 
@@ -434,6 +431,8 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
   TimePoint contact_time = std::chrono::steady_clock::now();
   bool is_retrying = false;
   Step last_step;
+  // Paused nodes send their totals when they announce their exit, which precedes the last poll.
+  std::optional<RunTotals> totals;
   PositionRecorder recorder(cluster, options.consumer, logged_step, removal_id, fencing_token);
   if (!options.consumer.empty() && !needs_registration) recorder.fence_former_watches();
   while (true) {
@@ -449,7 +448,9 @@ PollResult watch_commits(Cluster& cluster, const WatchOptions& options, const Co
       return is_reading;
     });
     result.is_last ? recorder.flush_position() : recorder.send_position_if_due();
+    if (result.totals || (result.is_reachable && result.status.state != RunState::kPaused)) totals = result.totals;
     if (result.is_last) {
+      result.totals = std::move(totals);
       cluster.end_session();
       return result;
     }

@@ -11,17 +11,22 @@
 #include "client/deletion_detector.h"
 #include "client/endpoint_file.h"
 #include "client/protocol.h"
+#include "consensus/confirmed_step.h"
 #include "consensus/directory_key.h"
+#include "consensus/directory_stamp.h"
 #include "consensus/disk_label.h"
 #include "consensus/marked_steps.h"
 #include "consensus/prune_marks.h"
 #include "consensus/stored_settings.h"
+#include "platform/blocking_call.h"
 #include "platform/linux_disk.h"
 #include "platform/process_tuning.h"
 #include "repair/auditor.h"
 
 namespace nudge {
 namespace {
+
+constexpr Duration kArchiveLookupTimeout = std::chrono::seconds(5);
 
 OfflineReader& open_reader(std::optional<OfflineReader>& reader, const std::vector<Disk*>& disks) {
   return reader ? *reader : reader.emplace(disks, count_allowed_cores());
@@ -43,16 +48,49 @@ Step find_last_replicated_step(const std::vector<StoredRun>& runs, const StoredR
     });
   });
   if (!has_all_voter_logs) return latest.committed_step;
-  return std::ranges::max_element(runs, {}, &StoredRun::acknowledged_step)->acknowledged_step;
+  return find_acknowledged_step(runs);
 }
 
+/// The last step in the --archive of `run`. Zero if this machine cannot read it.
+Step find_last_archived_step(const StoredRun& run) {
+  try {
+    return call_with_timeout("the archive", kArchiveLookupTimeout, [run] {
+      const std::optional<std::filesystem::path> directory = find_run_archive(run.variables, run.identity);
+      if (!directory || !is_campaign_archive(*directory, run.variables)) return Step{};
+      const std::vector<Step> steps = list_archived_steps(*open_directory_read_only(*directory));
+      return steps.empty() ? Step{} : steps.back();
+    });
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+/// The runs on `disks`. A log that may be from a backup does not count as intact.
+std::vector<StoredRun> read_original_runs(const std::vector<Disk*>& disks) {
+  std::vector<StoredRun> runs;
+  for (Disk* disk : disks) {
+    std::optional<StoredRun> run = read_stored_run(*disk);
+    if (!run) continue;
+    run->is_log_intact &= read_log_provenance(*disk, read_stored_log(*disk)) == Provenance::kOriginal;
+    runs.push_back(std::move(*run));
+  }
+  return runs;
+}
+
+struct LatestRun {
+  StoredRun run;
+  Step replicated_step;
+  Step acknowledged_step;
+  bool has_paused_end;
+};
+
 /// `directories` has the path of each of `disks`. Throws Error if they hold different runs.
-/// Sets `replicated_step` to find_last_replicated_step.
-std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
-                                         const std::vector<std::filesystem::path>& directories, Step& replicated_step) {
+std::optional<LatestRun> read_latest_run(const std::vector<Disk*>& disks,
+                                         const std::vector<std::filesystem::path>& directories) {
   std::vector<StoredRun> runs;
   std::vector<std::vector<PruneMark>> marks_by_directory;
   EndMarks end_marks;
+  std::set<DiskId> ended_disks;
   for (std::size_t index = 0; index < disks.size(); ++index) {
     std::optional<StoredRun> run = read_stored_run(*disks[index]);
     if (!run) continue;
@@ -61,7 +99,9 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
     }
     runs.push_back(std::move(*run));
     marks_by_directory.push_back(read_prune_marks(*disks[index]));
-    end_marks.merge(read_end_marks(*disks[index]));
+    EndMarks marks = read_end_marks(*disks[index]);
+    if (marks.contains(runs.back().committed_step)) ended_disks.insert(runs.back().disk);
+    end_marks.merge(marks);
   }
   if (runs.empty()) return std::nullopt;
   const RunKey key = create_run_key(runs.front().identity, runs.front().variables);
@@ -73,8 +113,10 @@ std::optional<StoredRun> read_latest_run(const std::vector<Disk*>& disks,
   StoredRun latest = select_latest_run(runs);
   apply_prune_marks(marks_by_directory, latest);
   keep_end_steps(end_marks, latest.committed_step, latest.variables);
-  replicated_step = find_last_replicated_step(runs, latest);
-  return latest;
+  const std::size_t ended_count = std::ranges::count_if(
+      latest.servers, [&](const Server& server) { return server.is_voter && ended_disks.contains(server.disk); });
+  return LatestRun{latest, find_last_replicated_step(runs, latest), find_acknowledged_step(runs),
+                   2 * ended_count > count_voters(latest.servers)};
 }
 
 bool has_outdated_outcome(const StoredRun& run) {
@@ -86,8 +128,11 @@ bool has_outdated_outcome(const StoredRun& run) {
 StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directories, std::optional<Step> needed_step)
     : directories_(directories), needed_step_(needed_step) {
   std::vector<ArchiveCandidate> archives = open_directories();
-  run_ = read_latest_run(node_disks_, node_directories_, replicated_step_);
-  if (run_) {
+  if (std::optional<LatestRun> latest = read_latest_run(node_disks_, node_directories_)) {
+    run_ = std::move(latest->run);
+    replicated_step_ = latest->replicated_step;
+    acknowledged_step_ = latest->acknowledged_step;
+    has_paused_end_ = latest->has_paused_end;
     node_step_ = run_->committed_step;
     retention_.emplace(run_->settings, run_->variables, node_step_);
     logged_archive_state_ = parse_archive_state(run_->variables);
@@ -118,6 +163,20 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
   // A later invocation may have continued from the archive in other data directories.
   if (archived_step > node_step_) archive_end_ = read_archive_end(identity, variables);
   run_->committed_step = std::max(run_->committed_step, archived_step);
+}
+
+void StoredCluster::omit_unconfirmed_commits() {
+  if (!run_ || acknowledged_step_ >= node_step_ || is_archived(node_step_) || archive_end_) return;
+  const Step step = std::max(acknowledged_step_, find_confirmed_step(read_original_runs(node_disks_), *run_));
+  if (step >= node_step_ || needed_step_ > step) return;
+  // The archive is a further copy of its commits.
+  if (find_last_archived_step(*run_) > step || (archive_ != nullptr && archived_steps_.back() > step)) return;
+  const Retention retention(run_->settings, run_->variables, step);
+  // The log drops a step only after a later one was acknowledged.
+  if (step > retention.get_logged_state().origin_step && !retention.is_saved(step)) return;
+  retention_ = retention;
+  unconfirmed_step_ = std::exchange(node_step_, step);
+  run_->committed_step = step;
 }
 
 std::vector<StoredCluster::ArchiveCandidate> StoredCluster::open_directories() {
@@ -400,6 +459,11 @@ std::vector<std::string> StoredCluster::list_corrupt_control_files() const {
 
 bool StoredCluster::is_saved_on_nodes(Step step) const {
   return retention_ && step <= node_step_ && retention_->is_saved(step);
+}
+
+std::string describe_unconfirmed_step(Step step) {
+  return fmt::format("a resume continues from step {}, whose commit may be on fewer than {} disks until then", step,
+                     kMinNodeCount);
 }
 
 void check_is_commit_of(Step step, const CommitRecord& commit) {

@@ -42,6 +42,16 @@ class StoredCluster {
   explicit StoredCluster(const std::vector<std::filesystem::path>& directories,
                          std::optional<Step> needed_step = std::nullopt);
 
+  /// Makes the run end at find_confirmed_step, for a reader that delivers steps. A resume continues after the omitted
+  /// commits. Has no effect if `needed_step` is among them, or if the run's archive has one of them.
+  void omit_unconfirmed_commits();
+  /// The last step that omit_unconfirmed_commits has omitted.
+  [[nodiscard]] std::optional<Step> get_unconfirmed_step() const { return unconfirmed_step_; }
+  /// If a majority of the voters have exited while the run was paused: the last step that they have acknowledged.
+  [[nodiscard]] std::optional<Step> find_paused_end_step() const {
+    return has_paused_end_ ? std::optional(acknowledged_step_) : std::nullopt;
+  }
+
   [[nodiscard]] const std::vector<std::filesystem::path>& get_directories() const { return directories_; }
   [[nodiscard]] bool has_run() const { return run_.has_value(); }
   /// From the most current directory. Throws Error unless has_run.
@@ -132,6 +142,9 @@ class StoredCluster {
   Step node_step_;                                       ///< The newest commit on the nodes' disks.
   /// A later commit with fewer than 3 copies is unacknowledged, because an intact log of a voter lacks it.
   Step replicated_step_;
+  Step acknowledged_step_;  ///< See find_acknowledged_step.
+  bool has_paused_end_ = false;
+  std::optional<Step> unconfirmed_step_;
   Disk* archive_ = nullptr;
   std::filesystem::path archive_directory_;
   std::vector<Step> archived_steps_;
@@ -148,6 +161,9 @@ class StoredCluster {
   std::optional<OfflineReader> archive_reader_;
   std::optional<OfflineReader> combined_reader_;
 };
+
+/// For the last logged `step`, if that is not acknowledged.
+[[nodiscard]] std::string describe_unconfirmed_step(Step step);
 
 /// Throws Error unless `commit`, the first at or after `step`, is that of `step`.
 void check_is_commit_of(Step step, const CommitRecord& commit);

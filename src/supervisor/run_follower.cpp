@@ -145,11 +145,17 @@ bool RunFollower::has_client_sessions() const {
 }
 
 RunStatus RunFollower::follow_directories(const std::filesystem::path& directory) {
-  const StoredCluster stored({directory});
+  StoredCluster stored({directory});
   RunStatus status{RunState::kPaused};
   if (stored.has_run()) {
-    stored.read_commits(next_step_, print_commit_);
+    stored.omit_unconfirmed_commits();
     status = stored.get_status();
+    // `stop` and the other clients of paused nodes end at that step too.
+    if (const std::optional<Step> end_step = stored.find_paused_end_step())
+      status.committed_step = std::min(status.committed_step, std::max(*end_step, next_step_ - 1));
+    stored.read_commits(next_step_, [&](const CommitRecord& commit) {
+      return commit.step <= status.committed_step && print_commit_(commit);
+    });
     // That is the end of an earlier invocation with fewer steps, so this one has never started.
     if (status.state == RunState::kFinished && status.reason.empty() &&
         status.committed_step < limit_final_step(final_step_, stored.get_run().variables))

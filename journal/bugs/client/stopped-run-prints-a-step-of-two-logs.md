@@ -8,9 +8,25 @@ nodes was killed while step 3 was being committed. The two others paused at step
 directories, and takes the newest log, as a resume does. The third directory ended at step 2. Whether 3b5c6a5 does the
 same was not run.
 
-**Open.** It breaks the guarantee that a delivered step survives the loss of any 2 disks. No fix was tried. A resume continues after that step, so if `run` left it out, the resume would have to print it.
+**Fix.** Clients read stopped directories up to the last commit that 3 voters' logs have (`find_confirmed_step`), after a crash too. A log that is absent,
+damaged, restored, of another generation or behind a commit history counts as having every commit. So the loss of disks only ever shows more steps. A step in the
+run's archive has a further copy there, and is shown. `status` names the step of the resume in a warning.
 
-**Tests.** `test_paused_run_prints_only_steps_in_three_logs` is an expected failure, which needs the kill to fall into a
-commit. The two tests of the remote `watch` compared it with `run`, and so failed now and then for this bug. They now demand
-exactly the steps up to the one at which the nodes paused. That is weaker, as a model reviewer pointed out: they accept
-further lines of `run`. Restore the comparison with the fix.
+`run` ends earlier if most voters have exited while paused: at the last step that they had acknowledged, as `stop` and a remote `watch` do. A killed node's log
+often has one more commit, written but not yet synced. A resume prints all steps from the first, so it leaves no gap.
+
+| option | verdict |
+|---|---|
+| End at the commit histories | They lag by up to 1.5 s after a crash, which hides acknowledged steps. |
+| Write the third copy when the run ends | Readers write nothing, and that disk may be gone. |
+| Limit only `watch` and `run` | `status` and `list-steps` would call those steps committed and saved. |
+| Refuse `export --step` of such a step | `stop` names it as the step of the resume, and its records are on 3 disks. |
+
+**Limit.** If all nodes crash and one of exactly 3 disks is then rolled back to a file system snapshot of the last 1.5 s, its log looks like that of a slow node.
+Readers then omit the steps after it until the next resume, which keeps them.
+
+**Cost.** Only if the logs are ahead of the histories, a reader reads each log again, and may look into the archive for up to 5 s. Offline `status` can now
+show an earlier step than the resume.
+
+**Tests.** Three of the four cases of `test_unconfirmed_commits.py` failed without the fix, with 7 and 8 steps too many. The fourth guards against hiding. The two tests
+of the remote `watch` compare it with all lines of `run` again. Four tests had taken the offline `status` for the last logged step, and now read the logs that they mean.

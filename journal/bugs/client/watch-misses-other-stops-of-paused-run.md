@@ -17,3 +17,4 @@ With 6 clients at random phases, 6 of 48 runs failed before, and none after.
 **Cost.** A node exits 0.5 s later at `--max-pause`, so that its clients get the reply. The reply has one more field.
 
 **Tests.** `test_remote_watch_ends_when_a_signal_stops_a_paused_run` and `test_remote_watch_ends_when_a_paused_run_reaches_max_pause`.
+`ClientExitTest.PollAfterTheAnnouncementOfAStopIsAnsweredBeforeTheExit` shows the race in the simulator, and fails if the poll is held for 0.5 s.
