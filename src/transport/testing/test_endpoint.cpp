@@ -63,11 +63,16 @@ std::optional<Address> TestEndpoint::find_address(NodeId peer) const {
   return entry == addresses.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::ptrdiff_t count_open_sockets() {
-  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+std::ptrdiff_t count_open_descriptors() {
+  const std::filesystem::directory_iterator descriptors("/proc/self/fd");
+#ifdef __SANITIZE_ADDRESS__
+  return std::ranges::count_if(descriptors, [](const auto& entry) {
     std::error_code error;
-    return entry.is_socket(error);
+    return !entry.is_fifo(error) && !error;
   });
+#else
+  return std::ranges::distance(descriptors);
+#endif
 }
 
 }  // namespace nudge

@@ -67,7 +67,7 @@ class TestEndpoint final : private NetworkHandler {
   std::thread thread_;
 };
 
-/// Of this process. Other descriptors do not count, since UndefinedBehaviorSanitizer opens pipes at any time.
-[[nodiscard]] std::ptrdiff_t count_open_sockets();
+/// Of this process. Under UndefinedBehaviorSanitizer, which opens pipes at any time, pipes do not count.
+[[nodiscard]] std::ptrdiff_t count_open_descriptors();
 
 }  // namespace nudge
