@@ -54,6 +54,24 @@ TEST(RestartTest, FourNodesContinueAfterTwoAreReplaced) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_running), "is_running");
 }
 
+/// Each side sees what the survivors of the test above see. See journal/bugs/membership/two-of-four-replaced.md.
+TEST(RestartTest, HalvesOfFourNodesDoNotBothCommitWithNewNodes) {
+  for (const MachineIndex partner : {1, 2, 3}) {
+    ControlCluster cluster({.node_count = 4, .seed_count = 4});
+    cluster.start_all_nodes();
+    ASSERT_TRUE(cluster.wait_until_running(4));
+    cluster.start_nodes({4, 5, 6, 7});
+    cluster.get_simulator().get_fabric().partition({0, partner, 4, 5});
+    cluster.get_simulator().run_for(5s);
+    const Step step = cluster.get_acknowledged_step();
+    cluster.get_simulator().run_for(100s);
+    const auto has_committed = [&](MachineIndex index) { return cluster.get_status(index).committed_step > step; };
+    EXPECT_FALSE(has_committed(0) && has_committed(partner % 3 + 1)) << partner;
+    cluster.get_simulator().get_fabric().heal_partition();
+    EXPECT_TRUE(cluster.wait_until_running(8)) << partner;
+  }
+}
+
 TEST(RestartTest, RootThatWasBlockedDoesNotCallItsDiskEmpty) {
   ControlCluster cluster({.node_count = 3, .seed_count = 3});
   cluster.start_all_nodes();
