@@ -53,14 +53,39 @@ Every fault seed with two losses now runs the announcements. The first runs, wit
 The lost loans replace the rule that announced all compute tasks of the interrupted steps. A witness publishes only from the second lost node on, so a link reset and two kills
 still cannot fail a correct run.
 
-**What remains.** An owner may start a backup before it can know of the thief's death, as after a forwarded loan. Both then leave in one epoch, which counts as one loss, and 5 nodes end. Waiting with
-backups while the thief's link is closed did not change that case, and was removed. Announcing all backups, or all replayed work after a double loss, would tax runs without a fatal task.
+**A fifth node.** An owner may start a backup before it can know of the thief's death, as after a forwarded loan. Both then left in one epoch, which counted as one loss, and 5 nodes ended. Waiting with
+backups while the thief's link is closed did not change that case, and was removed. Announcing all backups, or all replayed work after a double loss, would tax runs without a fatal task. [Probes](#probes) solved it.
 
 If *every* borrowed task is fatal, 14 to 16 of 16 nodes end, in the traced run before any new epoch, as they do if every patch has a fatal task. All owners lend at once, so no
-rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which forgets the losses: 6 to 15 nodes ended. [Many more seeds](bugs/engine/task-that-ends-its-thieves.md) found two further causes.
+rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which then forgot the losses: 6 to 15 nodes ended. [Many more seeds](bugs/engine/task-that-ends-its-thieves.md) found two further causes.
 
 With a restart every second among 40 nodes, announcements to the next two ranks cost about 0.8 of 13 steps over 8 seeds, mostly in single delays of 0.4 s. The witnesses are now the
 node's watchers, whose links are open already.
+
+## Probes
+
+**Problem.** Up to the fourth death, a fatal task and four unrelated failures during a correct one give the survivors the same history. Failing then blames the correct task, and running it again ends
+a fifth node. No rule over that history can avoid both, so the runtime needs an execution that cannot end a node.
+
+| option | verdict |
+|---|---|
+| A new process that replays the saved task | It has its own threads, but must build the application again, and covers only tasks. Not built. |
+| A child for every suspect call | A fork takes milliseconds, and two ordinary failures can make thousands of calls suspect. Not built. |
+| **Chosen:** a fork inside the call's scope, after two losses in the call or four of nodes | It covers all four kinds of call. The child exits where the scope ends, and volunteers for the out-of-memory killer. |
+
+A block or a message may lie in a link's shared memory, so the child first replaces those mappings with copies. Otherwise it would apply a task twice, or release a message that its parent still reads.
+The simulator does not fork: it runs the call once, and a simulated kill throws instead of ending the node.
+
+Simulated, with 16 nodes and one fatal task, under `--policy shuffle`:
+
+| case | probes after a named loss only | also for twice-lost patches, and no loans of re-runs |
+|---|---|---|
+| The backup is forced to coincide with the thief's death. | 5 or 6 nodes in 15 of 40 seeds | 4 in all 60 |
+| The task starts on a thief. | 3 or 4 in all 60, twice without a failure | 3 or 4 in all 60, each with a named failure |
+
+The healthy path is unchanged: 12 simulated steps of `campaign.toml` on 24 nodes end at 12.134449 s before and 12.134450 s after, with the changes of lending.
+
+The fifth and sixth nodes came from heirs that lent the task, and then ran its backup.
 
 ## On separate machines
 

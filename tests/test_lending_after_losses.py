@@ -26,7 +26,6 @@ def has_lending_warning(cluster):
     return any("no longer lent" in path.read_text() for path in cluster.directory.glob("*/node.log"))
 
 
-@pytest.mark.xfail(reason="an owner counts the lost thieves of a patch for as long as it runs", strict=False)
 def test_patch_is_lent_again_after_unrelated_losses_of_thieves(processes, tmp_path, data_directory):
     workload = tmp_path / "workload.toml"
     workload.write_text(WORKLOAD)

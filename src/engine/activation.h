@@ -11,6 +11,7 @@
 #include "base/prefetch.h"
 #include "engine/mailbox.h"
 #include "platform/polling_lock.h"
+#include "scheduler/loan_history.h"
 #include "scheduler/patch_cost.h"
 
 namespace nudge {
@@ -32,9 +33,10 @@ struct ActivationState {
   std::vector<ReductionKey> uncommitted_reductions;
   std::vector<PatchId> neighbors;
   Step neighbors_step;  ///< When `neighbors` was last taken from a stage's sends.
+  LoanHistory loan_history;
   PatchCost cost;
   NUDGE_FIELDS(id, token, input_hash, last_repeated_step, execution, uncommitted_reductions, neighbors, neighbors_step,
-               cost, load)
+               cost, load, loan_history)
 };
 
 /// Consecutive finished activations of a patch with one token. Only the first can have an input hash.
@@ -99,6 +101,15 @@ struct Activation : ActivationState {
   /// The compute task's share of the bytes that lending its whole stage would transfer.
   [[nodiscard]] double get_task_bytes(TaskIndex task) const {
     return cost.history[cost.stage_tasks[tasks[task].compute_index].history_index].transfer_bytes;
+  }
+  /// True if a lost node may have begun this step of the patch.
+  [[nodiscard]] bool is_rerun() const { return last_repeated_step != Step{} && id.step <= last_repeated_step + 1; }
+  [[nodiscard]] LoanKey get_loan_key(TaskIndex task) const {
+    const StageGraph::Task& declared = execution.get_graph().get_tasks()[task];
+    return {execution.get_stage_info().stage_index, {declared.kernel, declared.argument}};
+  }
+  [[nodiscard]] bool may_lend(TaskIndex task) const {
+    return loan_history.is_empty() || loan_history.may_lend(get_loan_key(task), id.step);
   }
   /// For a patch that starts the next step: its own, or one that it has spawned.
   [[nodiscard]] PatchSample create_sample(const PatchState& patch, bool is_spawned = false) const {

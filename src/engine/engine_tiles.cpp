@@ -47,6 +47,7 @@ ActivationState Engine::remove_activation(const SafePoint& safe_point, Activatio
   std::vector<PatchMessage> messages;
   ActivationState state = core_.remove_activation(safe_point, activation, messages);
   for (PatchMessage& message : messages) router_.receive_message(std::move(message));
+  state.loan_history.add_former_owner(context_.messenger.get_self());
   return state;
 }
 

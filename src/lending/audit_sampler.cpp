@@ -59,8 +59,9 @@ void AuditSampler::sample_task(const ActivationTable& table) {
   const std::lock_guard guard(activation.lock);
   if (activation.tasks.empty() || activation.phase != Activation::Phase::kInStage || activation.running_task_count > 0)
     return;
+  if (activation.is_rerun() && !loans_.may_lend_reruns()) return;
   const auto task = static_cast<TaskIndex>(draw_index(activation.tasks.size()));
-  if (activation.tasks[task].queue_entry == 0) return;
+  if (activation.tasks[task].queue_entry == 0 || !activation.may_lend(task)) return;
   const std::optional<double> task_seconds = estimate_task_seconds(activation, task);
   if (!task_seconds) return;
 
@@ -91,7 +92,7 @@ void AuditSampler::on_task_start(Activation& activation, TaskIndex task) {
     return;
   NodeId partner = partners_[draw_index(partners_.size())];
   // Both copies precede this node's next task, so they cannot accumulate as they would on a slow partner.
-  if (loans_.count_free_bytes(partner) == 0) partner = context_.messenger.get_self();
+  if (loans_.count_free_bytes(partner) == 0 || !activation.may_lend(task)) partner = context_.messenger.get_self();
   const BufferChain snapshot = activation.execution.encode_task_snapshot(task, /*copies_whole_blocks=*/false);
   borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, 0, snapshot));
 }

@@ -209,6 +209,7 @@ void Borrower::relay_results(NodeId thief, std::vector<TaskResult>& results) {
     if (found == forwarded_tasks_.end() || found->second.thief != thief) continue;
     const auto& [patch, task] = found->second.work;
     result.id = task.id;
+    if (!result.last_thief) result.last_thief = thief;
     unsent_results_[patch->owner].message.results.push_back(std::move(result));
     owners.insert(patch->owner);
     forwarded_tasks_.erase(found);

@@ -62,7 +62,7 @@ LoanScheduler::LoanScheduler(const EngineContext& context, Engine& engine, Lendi
 }
 
 void LoanScheduler::on_view(const ViewPointer& view) {
-  loans_.on_view(*view, failed_peers_);
+  loans_.on_view(view, failed_peers_);
   borrower_.on_view(*view, failed_peers_);
   failed_peers_.clear();
   planner_.on_view(view);
@@ -312,10 +312,10 @@ double LoanScheduler::lend_tasks(Partner& thief, LoanLimits limits, double thief
   limits.size_bytes = loans_.count_free_bytes(thief.id);
   if (limits.size_bytes == 0) return 0;
   if (limits.requires_profit) limits.waiting_task_count = count_waiting_tasks();
+  limits.includes_reruns = loans_.may_lend_reruns();
   limits.owner_slowdown = meter_.get_slowdown();
   limits.thief_slowdown = thief.slowdown;
   limits.thief_busy_seconds = thief_busy_seconds;
-  limits.may_lend = [this](ActivationId id) { return loans_.may_lend(id); };
   const Duration search_time = kSearchTimePerActivation * std::ssize(core_.get_table().get_live());
   charge_simulated_time(search_time);
   context_.counters.steal_cpu_time += search_time;

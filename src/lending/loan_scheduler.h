@@ -32,7 +32,10 @@ class LoanScheduler final : public TaskLender {
   /// Before the engine gets the view.
   void on_view(const ViewPointer& view);
   void set_late_nodes(const std::set<NodeId>& late_nodes) { planner_.set_late_nodes(late_nodes); }
-  void on_commit(Step step) { begin_step(step + 1); }
+  void on_commit(Step step) {
+    loans_.on_commit(step);
+    begin_step(step + 1);
+  }
 
   [[nodiscard]] Demand get_demand() const override { return demand_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool must_see_every_task() const override { return audits_.samples_every_start(); }

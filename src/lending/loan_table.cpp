@@ -20,15 +20,9 @@ constexpr double kMaxTransferInMessages = 16;
 constexpr double kMaxAwaitedSlowdown = 8;
 /// The next epoch requeues the tasks of a failed thief. A fatal backup before that would end two nodes in one epoch.
 constexpr Duration kFailedThiefBackupDelay = std::chrono::seconds(1);
-constexpr std::size_t kMaxLostStepCount = 2;
 constexpr TaskPriority kLowestPriority = ~TaskPriority{0};
 constexpr std::uint8_t kOwnerPoison = 0;
 constexpr std::uint8_t kThiefPoison = 0x7f;
-
-TaskIdentity get_task_identity(const Activation& activation, TaskIndex index) {
-  const StageGraph::Task& task = activation.execution.get_graph().get_tasks()[index];
-  return {task.kernel, task.argument};
-}
 
 }  // namespace
 
@@ -41,7 +35,7 @@ void LoanTable::on_thief_failure(NodeId thief) {
     if (loan.thief != thief) continue;
     loan.start_time = loan.due_time = context_.platform.clock.get_time() + kFailedThiefBackupDelay;
     for (const TaskRecord& record : loan.records) {
-      if (add_loss(loan, record)) activations.push_back(record.activation_id);
+      if (record.is_on_thief && add_loss(loan, record)) activations.push_back(record.activation_id);
     }
   }
   on_lost_loans_(activations);
@@ -49,21 +43,27 @@ void LoanTable::on_thief_failure(NodeId thief) {
 
 bool LoanTable::add_loss(const Loan& loan, const TaskRecord& record) {
   const bool is_awaited = record.activation != nullptr && record.activation->serial == record.serial;
-  if (!is_awaited && (loan.state != Loan::State::kAudit || !record.is_on_thief)) return false;
-  std::set<Step>& steps = lost_steps_[record.activation_id.patch];
-  if (!steps.insert(record.activation_id.step).second) return false;
-  if (steps.size() == kMaxLostStepCount) {
+  bool is_new = false;
+  update_histories(record.activation_id.patch, [&](LoanHistory& history) {
+    const std::size_t former_count = history.get_open_loss_count();
+    is_new |= history.add_loss(record.key, record.activation_id.step);
+    if (former_count >= LoanHistory::kRestrictingLossCount ||
+        history.get_open_loss_count() < LoanHistory::kRestrictingLossCount)
+      return;
     context_.platform.process.log(
         LogLevel::kWarning,
-        fmt::format("tasks of patch {} are no longer lent: two nodes have failed while they held some, such as {}",
-                    record.activation_id.patch, context_.application.get_kernel_name(record.identity.kernel)));
-  }
-  return true;
+        fmt::format("two nodes have failed while they held tasks of patch {}, such as {}. Its tasks that have not "
+                    "returned from another node since the first failure are no longer lent",
+                    record.activation_id.patch, context_.application.get_kernel_name(record.key.identity.kernel)));
+  });
+  return is_new && (is_awaited || loan.state == Loan::State::kAudit);
 }
 
-bool LoanTable::may_lend(ActivationId id) const {
-  const auto steps = lost_steps_.find(id.patch);
-  return steps == lost_steps_.end() || (steps->second.size() < kMaxLostStepCount && !steps->second.contains(id.step));
+void LoanTable::update_histories(PatchId patch, absl::FunctionRef<void(LoanHistory&)> function) {
+  for (Activation* activation : engine_.get_table().find_patch(patch)) {
+    const std::lock_guard guard(activation->lock);
+    function(activation->loan_history);
+  }
 }
 
 void LoanTable::add_results(NodeId thief, std::span<TaskResult> results) {
@@ -71,13 +71,14 @@ void LoanTable::add_results(NodeId thief, std::span<TaskResult> results) {
   close_completed_loans();
 }
 
-void LoanTable::on_view(const View& view, const std::set<NodeId>& failed_peers) {
+void LoanTable::on_view(const ViewPointer& view, const std::set<NodeId>& failed_peers) {
+  voter_protection_.on_view(view, context_.control);
   for (const auto& [id, loan] : loans_) {
-    if (!view.find_rank(loan.thief)) on_thief_failure(loan.thief);
+    if (!view->find_rank(loan.thief)) on_thief_failure(loan.thief);
   }
   for (auto& [id, loan] : std::exchange(loans_, {})) {
     loan.is_reliable = false;
-    if (view.find_rank(loan.thief) && !failed_peers.contains(loan.thief) && loan.unapplied_count > 0) {
+    if (view->find_rank(loan.thief) && !failed_peers.contains(loan.thief) && loan.unapplied_count > 0) {
       loans_.emplace(id, std::move(loan));
       continue;
     }
@@ -121,8 +122,8 @@ LentPatch LoanTable::add_group(const SafePoint& safe_point, Loan& loan, const Ta
                         activation.tasks[index].estimated_seconds};
     engine_.get_core().lend_task(safe_point, activation, index);
     patch.tasks.push_back(task);
-    loan.records.push_back({task, get_task_identity(activation, index), activation.id, &activation, activation.serial,
-                            patch.encoded_execution});
+    loan.records.push_back(
+        {task, activation.get_loan_key(index), activation.id, &activation, activation.serial, patch.encoded_execution});
     loan.first_priority = std::min(loan.first_priority, task.priority);
   }
   loan.size_bytes += group.size_bytes;
@@ -135,7 +136,7 @@ LentPatch LoanTable::start_audit(NodeId thief, Activation& activation, TaskIndex
   loans_[lent.id] = {.thief = thief,
                      .size_bytes = get_size_bytes(encoded),
                      .records = {{.task = lent,
-                                  .identity = get_task_identity(activation, task),
+                                  .key = activation.get_loan_key(task),
                                   .activation_id = activation.id,
                                   .encoded_execution = encoded,
                                   .is_on_owner = true}},
@@ -193,6 +194,7 @@ std::optional<std::size_t> LoanTable::find_backup_index(const Loan& loan, TaskPr
 }
 
 std::uint64_t LoanTable::count_free_bytes(NodeId thief) const {
+  if (std::ranges::count(voter_protection_.get_protected_voters(), thief) > 0) return 0;
   std::uint64_t free_bytes = std::min(
       kMaxBytesPerThief, kMaxLoanBytesPerLiveByte * engine_.get_table().get_live_bytes() + kExtraBytesPerThief);
   for (const auto& [id, loan] : loans_) {
@@ -213,6 +215,10 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
 
   --loan.missing_result_count;
   if (result.is_lost && add_loss(loan, record)) on_lost_loans_({record.activation_id});
+  if (const NodeId thief = result.last_thief.value_or(source);
+      !result.is_cancelled && thief != NodeId{} && thief != context_.messenger.get_self()) {
+    update_histories(record.activation_id.patch, [&](LoanHistory& history) { history.add_return(record.key, thief); });
+  }
   SpeedMeter& speed_meter = context_.wait_meter.get_speed_meter();
   if (source == NodeId{}) {
     speed_meter.add_comparison(loan.thief, result.cpu_time, record.cpu_time);
@@ -228,7 +234,7 @@ void LoanTable::add_result(NodeId source, TaskResult& result) {
 
 void LoanTable::count_backup(const Loan& loan, const TaskRecord& record) {
   if (record.first_hash && loan.state != Loan::State::kAudit)
-    engine_.get_core().count_tasks({record.identity.kernel, 1, record.cpu_time});
+    engine_.get_core().count_tasks({record.key.identity.kernel, 1, record.cpu_time});
 }
 
 void LoanTable::close_completed_loans() {
@@ -275,11 +281,12 @@ void LoanTable::use_result(Loan& loan, TaskRecord& record, TaskResult& result) {
 void LoanTable::report_failure(const TaskRecord& record, const std::optional<std::string>& error) {
   auto execution = decode<PatchExecution>(record.encoded_execution);
   if (error) return engine_.fail_step(execution.get_id().step, *error);
-  engine_.fail_run(fmt::format(
-      "{} is nondeterministic: its executions on two nodes disagree",
-      execution.describe_call(context_.application,
-                              fmt::format("task {}({})", context_.application.get_kernel_name(record.identity.kernel),
-                                          record.identity.argument))));
+  engine_.fail_run(
+      fmt::format("{} is nondeterministic: its executions on two nodes disagree",
+                  execution.describe_call(
+                      context_.application,
+                      fmt::format("task {}({})", context_.application.get_kernel_name(record.key.identity.kernel),
+                                  record.key.identity.argument))));
 }
 
 }  // namespace nudge

@@ -10,6 +10,7 @@
 #include "engine/engine.h"
 #include "lending/messages.h"
 #include "lending/task_selection.h"
+#include "membership/voter_protection.h"
 
 namespace nudge {
 
@@ -22,12 +23,11 @@ class LoanTable {
 
   LoanTable(const EngineContext& context, Engine& engine, const LoanCosts& costs, LossHandler on_lost_loans);
 
-  /// One of its tasks may have ended `thief`, so their activations are reported, and are not to be lent again.
+  /// One of its tasks may have ended `thief`, so they are added to the LoanHistory of their patches, and reported.
   void on_thief_failure(NodeId thief);
-  /// False for those activations, and for a patch that was lost in two steps.
-  [[nodiscard]] bool may_lend(ActivationId id) const;
   /// Takes back the tasks of the thieves that have left, or are among `failed_peers`.
-  void on_view(const View& view, const std::set<NodeId>& failed_peers);
+  void on_view(const ViewPointer& view, const std::set<NodeId>& failed_peers);
+  void on_commit(Step step) { voter_protection_.on_commit(step); }
   /// Takes the tasks out of the ready queue and sends them. `slowdown` is the thief's elapsed time per task second,
   /// and `busy_seconds` the work that it is known to have.
   void lend_tasks(const SafePoint& safe_point, NodeId thief, std::span<const TaskGroup> groups, double slowdown,
@@ -43,13 +43,17 @@ class LoanTable {
   /// `thief` is zero for this node's own results of start_audit and take_backup_task.
   void add_results(NodeId thief, std::span<TaskResult> results);
 
-  /// How many more bytes `thief` may hold. Zero while it has not confirmed a cancellation, as it is then stalled.
+  /// False after several recent losses. A task that has caused them would end both its thief and, as a backup, its
+  /// owner.
+  [[nodiscard]] bool may_lend_reruns() const { return voter_protection_.get_protected_voters().empty(); }
+  /// How many more bytes `thief` may hold. Zero while it has not confirmed a cancellation, as it is then stalled,
+  /// and for a protected voter.
   [[nodiscard]] std::uint64_t count_free_bytes(NodeId thief) const;
 
  private:
   struct TaskRecord {
     LentTask task;
-    TaskIdentity identity;
+    LoanKey key;
     ActivationId activation_id;
     Activation* activation = nullptr;  ///< Null once a result is applied, and in an audit.
     std::uint64_t serial = 0;
@@ -75,8 +79,10 @@ class LoanTable {
     bool is_reliable = true;  ///< False once its epoch has ended, as messages may then have been lost.
   };
 
-  /// A node has failed while it held the task. Returns true if that is the first loss of its activation.
+  /// A node has failed while it held the task. Returns true if that was not known, and the task may run here.
   [[nodiscard]] bool add_loss(const Loan& loan, const TaskRecord& record);
+  /// Calls `function` for each live activation of `patch`, under its lock.
+  void update_histories(PatchId patch, absl::FunctionRef<void(LoanHistory&)> function);
   [[nodiscard]] LentPatch add_group(const SafePoint& safe_point, Loan& loan, const TaskGroup& group);
   [[nodiscard]] TimePoint get_backup_time(const Loan& loan, const TaskRecord& record) const;
   /// The task that the thief runs last among those before `end_priority` that have no result and no backup.
@@ -95,7 +101,7 @@ class LoanTable {
   Engine& engine_;
   const LoanCosts& costs_;
   LossHandler on_lost_loans_;
-  std::map<PatchId, std::set<Step>> lost_steps_;
+  VoterProtection voter_protection_;
   std::map<LentTaskId, Loan> loans_;  ///< By the id of the first task.
   LentTaskId next_id_ = 1;
   std::optional<TimePoint> idle_since_;  ///< Set while this node has no work but backups.

@@ -51,13 +51,14 @@ struct LoanMessage {
 
 struct TaskResult {
   LentTaskId id = 0;
-  bool is_cancelled = false;  ///< The task has not run.
-  bool is_lost = false;       ///< It was forwarded to a node that has failed, and is left to the owner's backup.
+  bool is_cancelled = false;         ///< The task has not run.
+  bool is_lost = false;              ///< It was forwarded to a node that has failed, and is left to the owner's backup.
+  std::optional<NodeId> last_thief;  ///< The node that has run the task, if it was forwarded.
   std::optional<std::string> error;
   Duration cpu_time{};
   Hash128 effects_hash;
   TaskEffects effects;
-  NUDGE_FIELDS(id, is_cancelled, is_lost, error, cpu_time, effects_hash, effects)
+  NUDGE_FIELDS(id, is_cancelled, is_lost, last_thief, error, cpu_time, effects_hash, effects)
 };
 
 /// Within an epoch, a thief returns one result for each lent task. A result stays valid in later epochs.

@@ -44,13 +44,14 @@ std::vector<TaskGroup> select_tasks(const SafePoint& /*safe_point*/, const Activ
   for (auto heap = rank_activations(table, costs, limits); !heap.empty() && limits.seconds > 0; heap.pop_back()) {
     std::ranges::pop_heap(heap);
     TaskGroup group{table.get_live()[heap.back().second]};
-    if (limits.may_lend && !limits.may_lend(group.activation->id)) continue;
+    if (!limits.includes_reruns && group.activation->is_rerun()) continue;
     const auto& states = group.activation->tasks;
     // Halo tasks are declared first, and stay if only a part of the patch fits.
     for (auto task = static_cast<TaskIndex>(states.size()); task-- > 0;) {
       const bool is_first = groups.empty() && group.tasks.empty();
       const double seconds = states[task].estimated_seconds;
       if (states[task].queue_entry == 0 || !limits.admits_task(seconds, group.seconds, is_first)) continue;
+      if (!group.activation->may_lend(task)) continue;
       if (group.tasks.size() >= limits.waiting_task_count &&
           !is_faster_on_thief(*group.activation, task, costs, limits))
         continue;

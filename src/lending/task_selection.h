@@ -1,7 +1,6 @@
 // Chooses the ready tasks that a loan takes.
 #pragma once
 
-#include <functional>
 #include <limits>
 #include <vector>
 
@@ -25,13 +24,13 @@ struct LoanLimits {
   std::uint64_t size_bytes = 0;
   StageKey end_stage = kMaxStageKey;  ///< Only tasks of earlier stages are taken.
   bool requires_profit = true;
+  bool includes_reruns = true;  ///< See Activation::is_rerun.
   /// The owner's ready work beyond one task for each of its idle workers. It would start any further task at once.
   std::size_t waiting_task_count = std::numeric_limits<std::size_t>::max();
   // Only a much faster thief gets one of those.
   double owner_slowdown = 1;
   double thief_slowdown = 1;
   double thief_busy_seconds = 0;
-  std::function<bool(ActivationId)> may_lend;  ///< Optional.
 
   /// A task is taken if most of it fits, so that loans are on average neither too large nor too small.
   [[nodiscard]] bool admits_task(double task_seconds, double taken_seconds, bool is_first) const {

@@ -109,6 +109,14 @@ class ReplicatedControlPlane final : public ControlPlane {
     return nudge::describe_voter_shortage(state_->configuration, *state_->members);
   }
 
+  [[nodiscard]] std::vector<NodeId> list_voter_ids() const override {
+    std::vector<NodeId> ids;
+    for (const Server& server : state_ ? state_->configuration : Configuration{}) {
+      if (server.is_voter) ids.push_back(server.id);
+    }
+    return ids;
+  }
+
   [[nodiscard]] RunStatus get_status() const override {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};

@@ -163,6 +163,8 @@ class ControlPlane {
   [[nodiscard]] virtual bool is_log_available() const = 0;
   /// Empty unless the acknowledged voters tolerate fewer losses than the members could.
   [[nodiscard]] virtual std::string describe_voter_shortage() const { return {}; }
+  /// Of the acknowledged state. Some may no longer be members.
+  [[nodiscard]] virtual std::vector<NodeId> list_voter_ids() const { return {}; }
   /// Valid from the first view, and constant within an epoch.
   [[nodiscard]] virtual const RunSettings& get_settings() const = 0;
   /// Passes the acknowledged commits from `first_step` on, at most `max_count`, without gaps. Passes none if this

@@ -1,5 +1,7 @@
 #include "node/fatal_task_detector.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -11,6 +13,14 @@ namespace {
 
 /// With two intervals between stored steps, more than a node computes ahead in a recomputation.
 constexpr std::uint64_t kMinLeadStepCount = 8;
+/// After this many recent losses of nodes, a call is probed after one loss in it, or two of its patch's owners.
+constexpr std::size_t kMaxLostNodeCount = 4;
+/// A call that has ended this many absent nodes is not probed again, since it may end the parent of its probe too.
+constexpr std::size_t kMaxLastingLossCount = 3;
+constexpr const char* kLossCause = "was running when its node was lost, as by SIGKILL from the out-of-memory killer,";
+/// The epoch whose incidents precede this variable in the log. The end of the recovery shows that too, but it may need
+/// the workers that wait for it.
+constexpr Variable<Epoch> kBarrierVariable{"incidents/barrier"};
 
 }  // namespace
 
@@ -28,7 +38,9 @@ struct FatalTaskDetector::AnnouncementReply {
 };
 
 FatalTaskDetector::FatalTaskDetector(const EngineContext& context, const RecoveryTimeouts& timeouts, Epoch first_epoch)
-    : context_(context), timeouts_(timeouts), first_epoch_(first_epoch) {
+    : context_(context), timeouts_(timeouts), first_epoch_(first_epoch), barrier_timer_(context.platform.clock, [this] {
+        context_.control.submit_variable(kBarrierVariable.create_command(view_->get_epoch(), view_->get_epoch()));
+      }) {
   context.messenger.subscribe<Announcement>([this](NodeId sender, Announcement message) {
     if (message.call.description.empty()) return void(running_calls_[sender].erase(message.serial));
     running_calls_[sender][message.serial] = std::move(message.call);
@@ -66,13 +78,18 @@ void FatalTaskDetector::on_view(const ViewPointer& view, const TileTable& former
   view_ = view;
   std::erase_if(running_calls_, [&](const auto& entry) { return !view->find_rank(entry.first); });
   witnesses_.clear();
+  // The root cannot know whether another member holds calls.
+  needs_barrier_ = view->get_epoch() > first_epoch_;
+  barrier_timer_.cancel();
+  if (needs_barrier_ && view->get_id(0) == context_.messenger.get_self())
+    barrier_timer_.start(timeouts_.incident_publication);
   on_status_change();
   if (lost_ids.empty()) return;
   last_loss_time_ = context_.platform.clock.get_time();
   // A fatal call blocks the commit of its step, but earlier steps may still be committed between the losses.
   const bool has_named_loss = !read_incident_log().list_open_losses().empty();
   if (has_named_loss || (suspect_calls_.get_loss_count() > 1 && suspect_calls_.has_uncommitted_loss()))
-    next_start_time_ = last_loss_time_ + timeouts_.incident_publication;
+    holds_suspect_calls_ = needs_barrier_;
   const Step step = std::max(context_.counters.computed_step, view->get_base_step() + 1);
   update_suspects([&](SuspectCalls& calls) { calls.add_loss({std::move(lost_ids), former_table, step}); });
 }
@@ -100,9 +117,10 @@ void FatalTaskDetector::on_status_change() {
   returned_ids_.merge(log.list_returned_losses());
   for (const Incident& loss : losses)
     update_suspects([&](SuspectCalls& calls) { calls.add_lost_call(loss.step, loss.task); });
-  // The witnesses have sent their incidents before their part of the recovery.
-  if (next_start_time_ == TimePoint{} || context_.control.get_status().state != RunState::kRunning) return;
-  next_start_time_ = {};
+  if (!needs_barrier_ || !are_incidents_logged()) return;
+  needs_barrier_ = false;
+  barrier_timer_.cancel();
+  if (!std::exchange(holds_suspect_calls_, false)) return;
   for (auto& [serial, own] : own_calls_) {
     if (own.witnesses.empty()) schedule_announcement(serial, context_.platform.clock.get_time());
   }
@@ -110,6 +128,13 @@ void FatalTaskDetector::on_status_change() {
 
 void FatalTaskDetector::add_lost_loans(const std::vector<ActivationId>& activations) {
   if (!activations.empty()) update_suspects([&](SuspectCalls& calls) { calls.add_lost_loans(activations); });
+}
+
+bool FatalTaskDetector::are_incidents_logged() const {
+  // The witnesses have sent their incidents before their part of the recovery.
+  const RunState state = context_.control.get_status().state;
+  return (state != RunState::kRecovering && state != RunState::kPaused) ||
+         kBarrierVariable.get_value(context_.control.get_variables()) == view_->get_epoch();
 }
 
 void FatalTaskDetector::update_suspects(absl::FunctionRef<void(SuspectCalls&)> function) {
@@ -145,24 +170,42 @@ void FatalTaskDetector::publish_calls_of(const Member& lost_member, const Incide
                          .epoch = view_->get_epoch(),
                          .step = call.step,
                          .task = call.description,
-                         .cause = "was running when its node was lost, as by SIGKILL from the out-of-memory killer,"});
+                         .cause = kLossCause});
     context_.platform.process.log(LogLevel::kWarning, incidents.back().format_message());
   }
   if (incidents.size() > former_count)
     context_.control.submit_variable(kIncidentVariables[lost_member.name].create_command(incidents));
 }
 
+void FatalTaskDetector::publish_killed_probe(const RunningCall& call) {
+  const Member& self = view_->get_members()[view_->find_rank(context_.messenger.get_self()).value()];
+  const Incident incident{.kind = Incident::Kind::kLoss,
+                          .node_name = "a child process of " + self.name,
+                          .epoch = view_->get_epoch(),
+                          .step = call.step,
+                          .task = call.description,
+                          .cause = kLossCause};
+  context_.control.submit_variable(kIncidentVariables[incident.node_name].create_command({incident}));
+}
+
 std::uint64_t FatalTaskDetector::on_call_begin(const ApplicationCall& call) {
   const auto describe_call = [&] { return call.describe_call(context_.application, true); };
+  const ActivationId activation{call.state.get_id(), call.get_step()};
   if (const std::shared_lock guard(mutex_);
-      !suspect_calls_.contains_call(context_.application, {call.state.get_id(), call.get_step()}, describe_call))
+      !suspect_calls_.contains_call(context_.application, activation, describe_call))
     return 0;
   const std::uint64_t serial = ++last_serial_;
+  const auto probe = std::make_shared<std::optional<ProbeOrder>>();
   context_.platform.executor.block_worker(
-      [this, serial, running = RunningCall{call.get_step(), describe_call()}](Executor::ResumeFunction resume_worker) {
-        own_calls_[serial] = {.call = running, .resume_worker = std::move(resume_worker)};
+      [this, serial, activation, probe,
+       running = RunningCall{call.get_step(), describe_call()}](Executor::ResumeFunction resume_worker) {
+        own_calls_[serial] = {
+            .call = running, .activation = activation, .resume_worker = std::move(resume_worker), .probe = probe};
         announce_call(serial);
       });
+  absl::Cleanup end_failed_call = [&] { on_call_end(serial); };
+  if (probe->has_value()) run_probe(**probe, serial);
+  std::move(end_failed_call).Cancel();
   return serial;
 }
 
@@ -170,6 +213,17 @@ void FatalTaskDetector::on_call_end(std::uint64_t serial) {
   context_.platform.executor.post_from_worker([this, serial] {
     context_.messenger.send_to_all(own_calls_.extract(serial).mapped().witnesses, Announcement{serial});
   });
+}
+
+void FatalTaskDetector::run_probe(const ProbeOrder& probe, std::uint64_t serial) {
+  Executor& executor = context_.platform.executor;
+  const ProbeResult result = executor.probe_call(timeouts_.probe_stall, [this, &executor, serial, probe] {
+    executor.post_from_worker([this, serial] { publish_killed_probe(own_calls_.at(serial).call); });
+    throw_error("{}. It has also ended a child process that ran it alone", probe.suspicion);
+  });
+  if (result != ProbeResult::kInconclusive) return;
+  if (probe.fails_if_inconclusive) throw Error(probe.suspicion);
+  has_inconclusive_probe_ = true;
 }
 
 void FatalTaskDetector::schedule_announcement(std::uint64_t serial, TimePoint time) {
@@ -183,7 +237,7 @@ void FatalTaskDetector::announce_call(std::uint64_t serial) {
   OwnCall& own = own_calls_.at(serial);
   Clock& clock = context_.platform.clock;
   const TimePoint now = clock.get_time();
-  if (now < next_start_time_) return schedule_announcement(serial, next_start_time_);
+  if (holds_suspect_calls_) return;
   const IncidentLog log = read_incident_log();
   const Duration delay = log.compute_retry_delay(own.call.description);
   if (now < last_loss_time_ + delay) {
@@ -193,12 +247,29 @@ void FatalTaskDetector::announce_call(std::uint64_t serial) {
     return schedule_announcement(serial, last_loss_time_ + delay);
   }
   // A node that was paused or restarted has had the delay to return.
-  if (const std::string losses = log.describe_lasting_losses(own.call.description, returned_ids_); !losses.empty())
-    return release_call(serial, losses);
+  const std::vector<Incident> lasting_losses = log.list_lasting_losses(own.call.description, returned_ids_);
+  if (lasting_losses.size() >= kMaxLastingLossCount) return release_call(serial, describe_losses(lasting_losses));
+  *own.probe = plan_probe(own, log, lasting_losses.size());
   // The end goes to the same members, even in a later epoch.
   own.witnesses = find_witnesses();
   context_.messenger.send_to_all(own.witnesses, Announcement{serial, own.call});
   own.timer = clock.start_timer(timeouts_.announcement, [this, serial] { release_call(serial, {}); });
+}
+
+std::optional<FatalTaskDetector::ProbeOrder> FatalTaskDetector::plan_probe(const OwnCall& own, const IncidentLog& log,
+                                                                           std::size_t lasting_loss_count) const {
+  const std::vector<Incident> losses = log.list_losses_in(own.call.description);
+  if (losses.size() >= 2) return ProbeOrder{describe_losses(losses), lasting_loss_count >= 2};
+  // Each probe of an application that cannot run in a child process would cost RecoveryTimeouts::probe_stall.
+  if (has_inconclusive_probe_) return std::nullopt;
+  if (!log.has_killed_probe(own.call.step) &&
+      (suspect_calls_.count_lost_nodes() < kMaxLostNodeCount ||
+       (losses.empty() && !suspect_calls_.has_lost_two_owners(context_.application, own.activation))))
+    return std::nullopt;
+  return ProbeOrder{
+      losses.empty()
+          ? "several nodes were lost before this step was committed, as by SIGKILL from the out-of-memory killer"
+          : describe_losses(losses)};
 }
 
 void FatalTaskDetector::release_call(std::uint64_t serial, const std::string& refusal) {

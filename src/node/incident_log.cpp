@@ -45,6 +45,12 @@ std::vector<Incident> decode_incidents(const std::string& text) {
   return decode<std::vector<Incident>>({Buffer::copy_from(as_bytes(std::span(bytes)))});
 }
 
+std::string describe_losses(const std::vector<Incident>& losses) {
+  std::string text = losses.front().format_message();
+  for (const Incident& loss : std::span(losses).subspan(1)) text += " and on " + loss.node_name;
+  return text;
+}
+
 void record_first_epoch(Epoch epoch, bool is_restart, Variables& variables) {
   if (!is_restart || !kFirstEpochVariable.is_set(variables)) kFirstEpochVariable.set_value(variables, epoch);
 }
@@ -89,6 +95,12 @@ std::vector<Incident> IncidentLog::list_open_losses() const {
   return losses;
 }
 
+bool IncidentLog::has_killed_probe(Step step) const {
+  return std::ranges::any_of(incidents_, [&](const Incident& incident) {
+    return incident.is_killed_probe() && is_open(incident) && incident.step <= step;
+  });
+}
+
 std::vector<std::string> IncidentLog::list_warnings() const {
   std::vector<std::string> warnings;
   for (const Incident& incident : incidents_) {
@@ -129,20 +141,25 @@ bool IncidentLog::has_member_name(const Incident& incident) const {
   return std::ranges::count(view_.get_members(), incident.node_name, &Member::name) > 0;
 }
 
-std::string IncidentLog::describe_lasting_losses(const std::string& task, const std::set<NodeId>& returned_ids) const {
-  const Incident* first_loss = nullptr;
-  for (const Incident& loss : incidents_) {
-    if (!is_open_loss(loss, task) || has_member_name(loss) || returned_ids.contains(loss.node_id)) continue;
-    if (first_loss == nullptr) first_loss = &loss;
-    if (loss.node_name != first_loss->node_name)
-      return fmt::format("{} and on {}", first_loss->format_message(), loss.node_name);
+std::vector<Incident> IncidentLog::list_losses_in(const std::string& task) const {
+  std::vector<Incident> losses;
+  std::ranges::copy_if(incidents_, std::back_inserter(losses),
+                       [&](const Incident& incident) { return is_open_loss(incident, task); });
+  return losses;
+}
+
+std::vector<Incident> IncidentLog::list_lasting_losses(const std::string& task,
+                                                       const std::set<NodeId>& returned_ids) const {
+  std::vector<Incident> losses;
+  for (Incident& loss : list_losses_in(task)) {
+    if (has_member_name(loss) || returned_ids.contains(loss.node_id)) continue;
+    if (losses.empty() || losses.back().node_name != loss.node_name) losses.push_back(std::move(loss));
   }
-  return "";
+  return losses;
 }
 
 Duration IncidentLog::compute_retry_delay(const std::string& task) const {
-  const auto loss_count =
-      std::ranges::count_if(incidents_, [&](const Incident& incident) { return is_open_loss(incident, task); });
+  const std::size_t loss_count = list_losses_in(task).size();
   if (loss_count < 2) return {};
   return from_seconds(
       std::min(kMinRetryDelaySeconds * std::pow(kRetryDelayFactorPerLoss, loss_count - 2), kMaxRetryDelaySeconds));

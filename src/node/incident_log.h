@@ -26,6 +26,8 @@ struct Incident {
     kLoss,  ///< The node was lost without a report while the task ran. See FatalTaskDetector.
   };
 
+  /// A kLoss of the child process of a probe, which has no id.
+  [[nodiscard]] bool is_killed_probe() const { return kind == Kind::kLoss && node_id == NodeId{}; }
   [[nodiscard]] bool is_crash() const { return kind == Kind::kCrash || kind == Kind::kOutOfMemory; }
   [[nodiscard]] std::string format_message() const { return format_fault(task, cause) + " on " + node_name; }
   [[nodiscard]] bool has_same_task(const Incident& other) const { return !task.empty() && task == other.task; }
@@ -47,6 +49,9 @@ struct Incident {
 inline constexpr VariableFamily<std::vector<Incident>> kIncidentVariables{"incidents/1/",
                                                                           {encode_incidents, decode_incidents}};
 
+/// Names the task and the nodes of `losses`, which is not empty.
+[[nodiscard]] std::string describe_losses(const std::vector<Incident>& losses);
+
 /// At the start of an invocation. With `is_restart`, processes of the former one continue it.
 void record_first_epoch(Epoch epoch, bool is_restart, Variables& variables);
 /// The epoch from which incidents count, for a process whose first view is `view`.
@@ -66,16 +71,20 @@ class IncidentLog {
   /// True if the incarnation has crashed or abandoned a task.
   [[nodiscard]] bool has_reported_fault(NodeId id) const;
   [[nodiscard]] std::vector<Incident> list_open_losses() const;
+  /// True if a call of `step` or of an earlier open one has ended its probe, so that the run will fail.
+  [[nodiscard]] bool has_killed_probe(Step step) const;
   /// One line for each overdue task of a member.
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 
   /// The application is at fault if one task crashes on two nodes, or if there are more open crashes than the two
   /// node failures that a run tolerates. Losses do not count: their cause may be outside the process.
   [[nodiscard]] std::optional<StepFailure> find_step_failure() const;
-  /// Empty unless two nodes were lost while they ran `task`, and neither has returned. `returned_ids` are
-  /// the results of list_returned_losses in earlier epochs.
-  [[nodiscard]] std::string describe_lasting_losses(const std::string& task,
-                                                    const std::set<NodeId>& returned_ids = {}) const;
+  /// The open losses of nodes while they ran `task`.
+  [[nodiscard]] std::vector<Incident> list_losses_in(const std::string& task) const;
+  /// Those whose node has not returned, one for each node. `returned_ids` are the results of list_returned_losses in
+  /// earlier epochs.
+  [[nodiscard]] std::vector<Incident> list_lasting_losses(const std::string& task,
+                                                          const std::set<NodeId>& returned_ids = {}) const;
   /// The incarnations of the open losses whose node is a member again.
   [[nodiscard]] std::set<NodeId> list_returned_losses() const;
   /// The time from the last loss until `task` may run again. Zero unless two nodes were lost while they ran it.

@@ -128,8 +128,8 @@ TEST_F(IncidentLogTest, LossOfAnotherNodeIsNoEvidenceOfALongTask) {
 TEST_F(IncidentLogTest, TwoLossesInOneTaskFailTheRunUnlessANodeReturns) {
   add_incident(IncidentKind::kLoss, 9, "a");
   add_incident(IncidentKind::kLoss, 10, "a");
-  EXPECT_NE(read_log(8).describe_lasting_losses("a"), "");
-  EXPECT_EQ(read_log(9).describe_lasting_losses("a"), "");
+  EXPECT_EQ(read_log(8).list_lasting_losses("a").size(), 2U);
+  EXPECT_EQ(read_log(9).list_lasting_losses("a").size(), 1U);
 }
 
 TEST_F(IncidentLogTest, LossesOfNodesThatReturnOnlyDelayATask) {

@@ -82,6 +82,7 @@ RecoveryCoordinator::RecoveryCoordinator(const EngineContext& context, Engine& e
 void RecoveryCoordinator::on_view(const ViewPointer& view) {
   const NodeId self = context_.messenger.get_self();
   view_ = view;
+  voter_protection_.on_view(view, context_.control);
   base_step_ = std::max(view->get_base_step(), last_commit_.step);
   tree_ = find_tree_position(*view, self);
   fallback_.on_view();
@@ -199,10 +200,10 @@ void RecoveryCoordinator::assign_tiles(RecoveryReport report) {
   const auto overdue_bytes = report.overdue_bytes;
   auto spare_bytes = report.spare_bytes;
   auto create_map = std::bind_front(create_first_map, planner_context, report.benchmark, allows_lattice_);
-  RecoveryResult result =
-      plan_recovery({context_.application, *view_, base_step_, std::move(report), std::move(create_map),
-                     compute_patch_step_time(last_commit_),
-                     2 * context_.platform.network.get_link_estimate().message_cpu_time, moves_patches_});
+  RecoveryResult result = plan_recovery({context_.application, *view_, base_step_, std::move(report),
+                                         std::move(create_map), compute_patch_step_time(last_commit_),
+                                         2 * context_.platform.network.get_link_estimate().message_cpu_time,
+                                         moves_patches_, voter_protection_.get_protected_voters()});
   for (const auto& [rank, entries] : result.entries) {
     std::uint64_t& size_bytes = spare_bytes[view_->get_id(rank)];
     for (const RecoveryEntry& entry : entries) size_bytes -= std::min(size_bytes, entry.size_bytes);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "collective/tree_request.h"
+#include "membership/voter_protection.h"
 #include "recovery/rerun_loader.h"
 
 namespace nudge {
@@ -73,7 +74,8 @@ class RecoveryCoordinator {
   bool allows_lattice_;  ///< Otherwise a run starts with a compact placement.
   bool moves_patches_;
   PlacementBenchmark benchmark_;
-  CommitRecord last_commit_;              ///< Or checkpoint.
+  CommitRecord last_commit_;  ///< Or checkpoint.
+  VoterProtection voter_protection_;
   Step base_step_;                        ///< Of the last commit or checkpoint before this epoch.
   std::optional<Step> first_final_step_;  ///< Of this node's first view.
 

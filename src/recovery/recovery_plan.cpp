@@ -103,10 +103,12 @@ void assign_heirs(const RecoveryProblem& problem, std::size_t lost_node_count, s
   const View& view = problem.view;
   std::set<Rank> candidates;
   for (const NodeId owner : list_owners(view)) candidates.insert(candidates.end(), view.find_rank(owner).value());
-  // A task of a lost patch may have ended its owners, and would then end the node with a last copy too.
-  for (const NodeId holder : list_last_holders(problem.report)) {
-    if (candidates.size() > kMinCandidateCount) candidates.erase(view.find_rank(holder).value());
-  }
+  // A task of a lost patch may have ended its owners, and would then end the log's quorum or a last copy too.
+  const auto exclude_candidate = [&](NodeId id) {
+    if (candidates.size() > kMinCandidateCount) candidates.erase(view.find_rank(id).value());
+  };
+  std::ranges::for_each(problem.protected_voters, exclude_candidate);
+  std::ranges::for_each(list_last_holders(problem.report), exclude_candidate);
   const std::size_t heir_count = std::min(count_heirs(problem, lost_node_count, patches.size()), candidates.size());
   std::vector<const Member*> heirs;
   std::uint64_t total_worker_count = 0;

@@ -16,6 +16,7 @@ struct RecoveryProblem {
   Duration patch_step_time{};
   Duration message_time{};    ///< The CPU time of one message, at both ends together.
   bool moves_patches = true;  ///< Otherwise the holders of a lost node's records inherit its tiles, or one member.
+  std::vector<NodeId> protected_voters;  ///< Members that are no heirs, unless too few others remain.
 };
 
 /// The survivors keep their tiles in every step. Those of the lost nodes are divided among up to 64 members for each.

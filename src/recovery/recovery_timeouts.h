@@ -22,8 +22,10 @@ struct RecoveryTimeouts {
   Duration deadlock_poll_interval = std::chrono::seconds(2);
   /// A suspect call runs unannounced if no witness has replied by then. See FatalTaskDetector.
   Duration announcement = std::chrono::milliseconds(500);
-  /// After a loss, the longest wait for the witnesses to log its calls before one of them ends another node.
+  /// After a loss, for the witnesses to submit its calls to the log, if the recovery takes longer.
   Duration incident_publication = std::chrono::seconds(1);
+  /// A probe that uses no CPU time for this long is inconclusive. See probe_call_in_child.
+  Duration probe_stall = std::chrono::seconds(10);
 };
 
 }  // namespace nudge

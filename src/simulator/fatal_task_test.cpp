@@ -6,6 +6,7 @@
 #include "simulator/checkers/expected_run.h"
 #include "simulator/intercepted_application.h"
 #include "simulator/simulated_cluster.h"
+#include "simulator/simulated_cpu.h"
 #include "simulator/voter_disks.h"
 #include "stencil/application.h"
 
@@ -43,12 +44,8 @@ class FatalTaskRun final : ClusterObserver {
     for (int second = 0; second < 100 && !has_ended(); ++second) cluster_.get_simulator().run_for(1s);
   }
 
-  /// From kFatalStep on.
-  [[nodiscard]] std::size_t count_owners(PatchId patch) { return owners_[patch].size(); }
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
   [[nodiscard]] std::size_t count_dead_nodes() { return kNodeCount - cluster_.list_running_machines().size(); }
-  /// True if a backup ended the owner before the loss of the thief was known, so that both left in one epoch.
-  [[nodiscard]] bool has_lost_owner_with_thief() const { return has_double_loss_ && copy_death_count_ >= 2; }
 
  private:
   static constexpr std::size_t kNodeCount = 16;
@@ -73,16 +70,12 @@ class FatalTaskRun final : ClusterObserver {
     return cluster_.get_acknowledged_step() == kLastStepOfRun || !cluster_.find_failure_reason().empty();
   }
 
-  void on_view(Machine& /*machine*/, const ViewPointer& view) override {
-    has_double_loss_ |= view->get_epoch() == Epoch{2} && view->get_size() == kNodeCount - 2;
-  }
-
   void on_node_start(Machine& machine, NodeEnvironment& environment) override {
     const auto run_task = [this, &machine](const Application& inner, TaskContext& task) {
       const TaskKey key = get_task_key(task);
       if (!is_running_task_copy() && key.step >= kFatalStep) owners_[key.patch].insert(&machine);
       if (is_fatal_(task) && !(options_.spares_owners && owners_[key.patch].contains(&machine))) {
-        copy_death_count_ += is_running_task_copy() ? 1 : 0;
+        kill_simulated_probe();
         if (std::exchange(options_.awaits_backup, false)) {
           (waiting_machine_ = &machine)->pause();
         } else {
@@ -101,8 +94,6 @@ class FatalTaskRun final : ClusterObserver {
   std::map<PatchId, std::set<const Machine*>> owners_;
   Machine* waiting_machine_ = nullptr;
   std::vector<Machine*> ended_machines_;
-  std::size_t copy_death_count_ = 0;
-  bool has_double_loss_ = false;
   std::shared_ptr<const Application> application_ =
       stencil::create_application(stencil::parse_workload("mesh = {patches_per_node = 4, patch_cells = 4, fields = 1}\n"
                                                           "cost = {min_ms = 2.0, max_ms = 20.0}"),
@@ -129,14 +120,14 @@ class TaskSelector {
   std::optional<TaskKey> key_;
 };
 
-TEST(FatalTask, IsNamedAndEndsAtMostFourNodesAndABackup) {
+TEST(FatalTask, IsNamedAndEndsAtMostFourNodes) {
   for (const auto& [policy, starts_on_thief] :
        {std::pair("none", false), {kDefaultPolicyName, false}, {kDefaultPolicyName, true}, {"shuffle", true}}) {
     for (std::uint64_t seed = 0; seed < 4; ++seed) {
       SCOPED_TRACE(fmt::format("policy {}, starts on a thief {}, seed {}", policy, starts_on_thief, seed));
       TaskSelector selector(starts_on_thief);
       FatalTaskRun run(policy, seed, std::bind_front(&TaskSelector::is_selected, &selector));
-      EXPECT_LE(run.count_dead_nodes(), run.has_lost_owner_with_thief() ? 5U : 4U);
+      EXPECT_LE(run.count_dead_nodes(), 4U);
       EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kFatalStep - 1);
       EXPECT_THAT(
           run.get_cluster().find_failure_reason(),
@@ -166,13 +157,8 @@ TEST(FatalTask, EndsAtMostFourNodesAlthoughEarlierStepsAreCommittedMeanwhile) {
     EXPECT_LE(count_dead_nodes_with_slow_disk(seed, sync_time_ms), 4U) << seed;
 }
 
-/// Expected to fail: see the known issues in README.md.
-TEST(FatalTask, EndsAtMostFourNodesAlthoughTheLogIsSlow) {
-  const std::size_t dead_count = count_dead_nodes_with_slow_disk(31, 720);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 4U), "dead_count");
-}
+TEST(FatalTask, EndsAtMostFourNodesAlthoughTheLogIsSlow) { EXPECT_LE(count_dead_nodes_with_slow_disk(31, 720), 4U); }
 
-/// Expected to fail: see the known issues in README.md.
 TEST(FatalTask, EndsAtMostFourNodesAlthoughItRunsAsABackup) {
   std::size_t max_dead_count = 0;
   for (const bool awaits_backup : {false, true}) {
@@ -181,7 +167,7 @@ TEST(FatalTask, EndsAtMostFourNodesAlthoughItRunsAsABackup) {
                      {.awaits_backup = awaits_backup});
     max_dead_count = std::max(max_dead_count, run.count_dead_nodes());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_dead_count, 4U), "max_dead_count");
+  EXPECT_LE(max_dead_count, 4U);
 }
 
 TEST(FatalTask, IsNamedAlthoughAnotherNodeFailsMeanwhile) {
@@ -219,13 +205,13 @@ TEST(FatalTask, LossOfANodeThatHasReturnedIsNotBlamedOnItsFormerTask) {
   EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun);
 }
 
-/// Expected to fail: see the known issues in README.md. The fifth execution would succeed.
+/// The fifth execution would succeed.
 TEST(FatalTask, CorrectTaskIsNotBlamedForNodesThatStayAbsent) {
   TaskSelector selector(false);
   std::size_t loss_count = 0;
   FatalTaskRun run("none", 0, [&](const TaskContext& task) { return selector.is_selected(task) && loss_count++ < 4; });
-  const std::string failure_reason = run.get_cluster().find_failure_reason();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_reason, ""), "was running when its node was lost");
+  EXPECT_EQ(run.get_cluster().find_failure_reason(), "");
+  EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun);
 }
 
 TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLent) {
@@ -234,23 +220,22 @@ TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLent) {
     FatalTaskRun run(kDefaultPolicyName, seed, std::bind_front(&TaskSelector::is_selected, &selector),
                      {.spares_owners = true});
     EXPECT_GE(run.count_dead_nodes(), 1U) << seed;
-    EXPECT_LE(run.count_dead_nodes(), 2 * run.count_owners(selector.get_patch())) << seed;
+    EXPECT_LE(run.count_dead_nodes(), 2U) << seed;
     EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun) << seed;
   }
 }
 
-/// Expected to fail: see the known issues in README.md. The policy moves the patch after every step.
+/// The policy moves the patch after every step.
 TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves) {
   TaskSelector selector(true);
   FatalTaskRun run("shuffle", 0, std::bind_front(&TaskSelector::is_selected, &selector), {.spares_owners = true});
-  const std::size_t dead_count = run.count_dead_nodes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dead_count, 2U), "dead_count");
+  EXPECT_LE(run.count_dead_nodes(), 2U);
 }
 
-/// Expected to fail: see the known issues in README.md.
 TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumOfVoters) {
   std::size_t lost_quorum_count = 0;
-  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+  // In the seeds 15 and 24, the losses also take all copies of a record, and the nodes restart to compute it again.
+  for (const std::uint64_t seed : {0, 1, 2, 6, 7, 15, 24}) {
     std::set<PatchId> patches;
     FatalTaskRun run(kDefaultPolicyName, seed, [&](const TaskContext& task) {
       if (task.get_stage().step != kFatalStep) return false;
@@ -258,8 +243,9 @@ TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumOfVoters) {
       return patches.contains(task.get_stage().patch);
     });
     lost_quorum_count += lacks_voter_quorum(run.get_cluster().list_running_machines()) ? 1 : 0;
+    EXPECT_THAT(run.get_cluster().find_failure_reason(), testing::HasSubstr("SIGKILL")) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_quorum_count, 0U), "lost_quorum_count");
+  EXPECT_EQ(lost_quorum_count, 0U);
 }
 
 /// Expected to fail: see the known issues in README.md.

@@ -172,6 +172,7 @@ const MachineTraffic& Machine::get_traffic() const {
 Duration Machine::get_runtime_cpu_time() const { return current_->cpu.get_runtime_cpu_time(); }
 
 Duration Machine::get_longest_callback_time() const { return current_->cpu.get_longest_callback_time(); }
+Duration Machine::take_longest_recent_callback_time() { return current_->cpu.take_longest_recent_callback_time(); }
 
 void Machine::reset_traffic() {
   if (is_running()) current_->network.reset_traffic();

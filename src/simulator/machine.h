@@ -74,6 +74,7 @@ class Machine {
   /// See SimulatedCpu.
   [[nodiscard]] Duration get_runtime_cpu_time() const;
   [[nodiscard]] Duration get_longest_callback_time() const;
+  [[nodiscard]] Duration take_longest_recent_callback_time();
   /// Set if the last process ended itself.
   [[nodiscard]] const std::optional<ExitStatus>& get_exit_status() const { return exit_status_; }
   [[nodiscard]] std::size_t get_incarnation_count() const { return incarnations_.size(); }

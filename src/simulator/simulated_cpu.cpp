@@ -20,6 +20,12 @@ constexpr Duration kMaxDelay = Duration::max() / 4;
 constexpr std::size_t kTypicalThreadCount = 16;
 constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 
+struct SimulatedProbe {
+  std::uint64_t call_count = 0;  ///< CallSlot::get_call_count during the call.
+  std::function<void()> on_kill;
+};
+thread_local std::optional<SimulatedProbe> last_probe;
+
 }  // namespace
 
 SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
@@ -150,7 +156,7 @@ void SimulatedCpu::run_turn() {
     const SimulatedTimeScope scope;
     callback();
     if (is_halted_) break;
-    longest_callback_time_ = std::max(longest_callback_time_, scope.get_charged_time());
+    add_callback_time(scope.get_charged_time());
     charge_thread_time(kLoopThreadIndex, profile_.callback_cpu_time + scope.get_charged_time());
   }
   turn_callbacks_.clear();
@@ -257,7 +263,7 @@ bool SimulatedCpu::advance_worker(std::size_t worker_index) {
     job = source_->bypass_node_lock(worker_index);
   if (job == nullptr && cpu_time && !is_halted_) source_->complete_job(worker_index, *cpu_time);
   if (job == nullptr && source_ != nullptr && !is_halted_) job = source_->acquire_job(worker_index);
-  longest_callback_time_ = std::max(longest_callback_time_, overhead.get_charged_time());
+  add_callback_time(overhead.get_charged_time());
   worker.progress = {.duration = scale_duration(overhead.get_charged_time(), get_slowdown())};
   const bool has_job = job != nullptr && !is_halted_;
   if (has_job && call_listener_ != nullptr) {
@@ -300,6 +306,11 @@ void SimulatedCpu::run_job(Worker& worker, Job& job) {
         scale_duration(profile_.job_cpu_time + (is_measured ? profile_.task_overhead : Duration()), get_slowdown());
     has_part = job.advance(measured_time);
   }
+}
+
+void SimulatedCpu::add_callback_time(Duration time) {
+  longest_callback_time_ = std::max(longest_callback_time_, time);
+  longest_recent_callback_time_ = std::max(longest_recent_callback_time_, time);
 }
 
 void SimulatedCpu::continue_job(Worker& worker) {
@@ -347,6 +358,15 @@ void SimulatedCpu::block_worker(std::function<void(ResumeFunction)> request) {
   if (!is_halted_) worker.coroutine->suspend();
   if (is_halted_) throw_error("the node has stopped");
   if (!worker.resume_error.empty()) throw Error(worker.resume_error);
+}
+
+ProbeResult SimulatedCpu::probe_call(Duration /*stall_timeout*/, std::function<void()> on_kill) {
+  last_probe = {CallSlot::get_for_this_thread().get_call_count() + 1, std::move(on_kill)};
+  return ProbeResult::kReturned;
+}
+
+void kill_simulated_probe() {
+  if (last_probe && last_probe->call_count == CallSlot::get_for_this_thread().get_call_count()) last_probe->on_kill();
 }
 
 void SimulatedCpu::abort_blocked_jobs() {

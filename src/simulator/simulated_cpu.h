@@ -42,6 +42,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   void set_call_listener(CallListener* listener) override { call_listener_ = listener; }
   void post_from_worker(std::function<void()> callback) override;
   void block_worker(std::function<void(ResumeFunction)> request) override;
+  [[nodiscard]] ProbeResult probe_call(Duration stall_timeout, std::function<void()> on_kill) override;
 
   [[nodiscard]] bool are_all_workers_awake() const override { return awake_count_ == workers_.size(); }
   [[nodiscard]] WorkerTimes measure_worker_times() const override;
@@ -59,6 +60,10 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   [[nodiscard]] Duration get_runtime_cpu_time() const { return cpu_time_ - task_cpu_time_; }
   /// The most time that one callback, or one worker's call to the job source, has charged.
   [[nodiscard]] Duration get_longest_callback_time() const { return longest_callback_time_; }
+  /// The same since the last call of this function.
+  [[nodiscard]] Duration take_longest_recent_callback_time() {
+    return std::exchange(longest_recent_callback_time_, {});
+  }
   /// Of the callbacks and jobs.
   [[nodiscard]] HeapAccount& get_heap_account() const { return heap_account_; }
 
@@ -122,6 +127,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   bool advance_worker(std::size_t worker_index);
   void run_job(Worker& worker, Job& job);
   /// Runs the worker's coroutine until it blocks or ends.
+  void add_callback_time(Duration time);
   void continue_job(Worker& worker);
   [[nodiscard]] Duration get_job_duration(const JobProgress& progress) const;
   void charge_worker_time(Worker& worker, Duration duration);
@@ -140,6 +146,7 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   Duration task_cpu_time_{};
   std::optional<std::vector<Duration>> recorded_stalls_;  ///< From the first call of take_stalls on.
   Duration longest_callback_time_{};
+  Duration longest_recent_callback_time_{};
   Duration awake_time_offset_{};  ///< The times at which workers fell asleep, less those at which they woke.
   Duration lost_time_{};
   std::vector<Duration> thread_free_times_{Duration::zero()};
@@ -158,5 +165,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   std::size_t awake_count_ = 0;
   std::size_t preemption_count_ = 0;
 };
+
+/// For a simulated call that kills its process. Throws Error if the call is a probe, whose node then survives.
+void kill_simulated_probe();
 
 }  // namespace nudge

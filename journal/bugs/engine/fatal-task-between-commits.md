@@ -11,7 +11,8 @@ because a fatal task blocks the commits. But it blocks only those from its own s
 **Reproduction.** Equally slow disks on all nodes reproduced nothing in 240 simulated seeds, probably because they delay the epochs as much as the commits. With one disk of 100 to
 1,020 ms a sync, 146 of 1,000 seeds ended 5 nodes. The fix removed all 39 with syncs under 500 ms, and 17 others.
 
-**Open.** The other 90 have syncs of 520 ms or more. In the three that were read, about a second passes between a loss and the next death, so the wait ends by its timeout,
-`incident_publication`. Without that timeout, a stalled log would also stall correct tasks.
+**A slow log.** The other 90 had syncs of 520 ms or more, and the wait ended by its timeout of 1 s. It needed one, because the recovery whose end it awaits may need the waiting workers.
+Now the root logs a barrier variable if the recovery has taken 1 s, and the calls wait for either entry, without a timeout. A stalled log holds only suspect calls, and commits nothing
+anyway. All of 120 seeds with syncs of 100 to 1,020 ms now end 4 nodes.
 
-**Tests.** `EndsAtMostFourNodesAlthoughEarlierStepsAreCommittedMeanwhile`, whose three seeds failed without the fix, and the expected failure `EndsAtMostFourNodesAlthoughTheLogIsSlow`.
+**Tests.** `EndsAtMostFourNodesAlthoughEarlierStepsAreCommittedMeanwhile`, whose three seeds failed without the fix, and `EndsAtMostFourNodesAlthoughTheLogIsSlow`.

@@ -11,8 +11,13 @@
 
 The remaining seed lost a third node in one of these ways; it was not traced. Now all 300 seeds keep the bound of 2 per owner, and 13 lose 3 or 4 nodes under two owners.
 
-**Why the count does not travel.** In the log it would outlast moves, but every rack failure would add patches that are never lent again, for the rest of a campaign. Sent with the patch's
-state, it would be a field in every move, for a task whose result depends on where it runs. `TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves` is an expected failure.
+**The count now travels** with the patch, as a `LoanHistory` that is empty without an [open loss](loans-end-after-unrelated-losses.md). In the log it would have cost an entry for each
+patch of each failed thief, and a move can overtake the log. A former owner's result closes no loss, since that node may have what the task needs. A loss also counts if the backup has
+finished first. The tests have the bound of 2 nodes again. Of 80 simulated seeds under the default policy, none lost more.
+
+**What remains.** With `--policy shuffle`, which moves every patch in every step, 3 of 60 seeds lost 3 or 4 nodes, instead of 6 to 15. They were not traced. A thief that fails after
+the patch has moved on, or after its forwarded task was cancelled, is not counted.
 
 **Every borrowed task fatal.** 14 to 16 of 16 nodes end before the first commit, in 4 seeds. Only a trial loan of each kernel, which all owners await, could bound that. It would delay the
-balancing of every run. `KernelThatEndsEveryThiefEndsAtMostFourNodes` is an expected failure.
+balancing of every run, and needs one node of the cluster to be chosen for each kernel, since the first node may have no such task. It also would not bound a kernel that becomes fatal in a later
+step, when all owners are lending already. A probe on each thief needs no coordination, but would fork every healthy node. Neither was built. `KernelThatEndsEveryThiefEndsAtMostFourNodes` is an expected failure.
