@@ -44,6 +44,9 @@ Each was compared with its version at 6ca6172, again by a model that had not cha
 | `StealStormTest` | The planted fault `steal_requests_flood_one_node` shows that it can fail. |
 | `InconsistentOverridesFailTheRun` | It runs with a compact start too. |
 | The damaged manifest test | `test_history_of_one_job_survives_corrupt_old_manifests` runs one job again. |
+| `TaskThatEndsOnlyItsThievesIsNoLongerLent` | The bound is 2 dead nodes again, on all 6 seeds. `IsNamedAndEndsAtMostFourNodes` no longer allows a fifth. |
+| The counts of descriptors | They count every kind again. Only the build with UndefinedBehaviorSanitizer omits pipes. |
+| The callbacks of `test_cluster_growth.py` | The report now has the longest of each step. In a plain step it may grow twofold, and grows from 109 to 129 us. The original bound on all steps does not hold, and is the expected failure `test_no_step_blocks_the_root_for_longer_on_more_nodes`: two of four steps grow from 426 to 1,271 us, and from 1,002 to 2,032. They may take half of the start's time, instead of all of it. |
 | The fault campaign | With `--disk-faults`, disks hang or fail for good, also before the first commit. |
 
 ## The payload heap test

@@ -58,13 +58,25 @@ def measure_busiest_node(report: dict[str, Any]) -> dict[str, float]:
                for protocol in ["reduction", "health", "migration"]}}
 
 
+def list_step_callback_times_us(report: dict[str, Any]) -> list[int]:
+    """Returns the longest callback of any node in each step after the first commit."""
+    return [commit["longest_recent_callback_us"]["max"] for commit in report["commits"][1:]]
+
+
 def test_busiest_node_grows_far_slower_than_node_count(balanced_reports: list[dict[str, Any]]) -> None:
     small, large = map(measure_busiest_node, balanced_reports)
     growth = {key: large[key] / small[key] for key in small}
     assert {key: factor for key, factor in growth.items() if not 1 / 2 <= factor <= 2} == {}
-    # The longest callback includes the start, which grows. No later one may exceed it.
-    commits = balanced_reports[1]["commits"]
-    assert commits[-1]["longest_callback_us"]["max"] == commits[0]["longest_callback_us"]["max"]
+    small_times_us, large_times_us = map(list_step_callback_times_us, balanced_reports)
+    assert min(large_times_us) <= 2 * min(small_times_us)
+    # Surveys and health rounds grow, but take at most half as long as the start.
+    assert max(large_times_us) <= balanced_reports[1]["commits"][0]["longest_callback_us"]["max"] / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root evaluates a whole survey in one callback")
+def test_no_step_blocks_the_root_for_longer_on_more_nodes(balanced_reports: list[dict[str, Any]]) -> None:
+    small_times_us, large_times_us = map(list_step_callback_times_us, balanced_reports)
+    assert all(large <= 2 * small for small, large in zip(small_times_us, large_times_us))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root plans an epoch for all nodes in one callback")

@@ -29,6 +29,7 @@ void CommitSeries::on_commit(Machine& machine, const CommitRecord& commit) {
   sample.sent_bytes.add_value(sent_bytes);
   sample.runtime_cpu_us.add_value(machine.get_runtime_cpu_time() / 1us);
   sample.longest_callback_us.add_value(machine.get_longest_callback_time() / 1us);
+  sample.longest_recent_callback_us.add_value(machine.take_longest_recent_callback_time() / 1us);
 }
 
 nlohmann::ordered_json CommitSeries::build_report() const {
@@ -43,7 +44,8 @@ nlohmann::ordered_json CommitSeries::build_report() const {
                       {"peak_heap_bytes", sample.peak_heap_bytes.build_report()},
                       {"sent_bytes", sample.sent_bytes.build_report()},
                       {"runtime_cpu_us", sample.runtime_cpu_us.build_report()},
-                      {"longest_callback_us", sample.longest_callback_us.build_report()}});
+                      {"longest_callback_us", sample.longest_callback_us.build_report()},
+                      {"longest_recent_callback_us", sample.longest_recent_callback_us.build_report()}});
   }
   return report;
 }

@@ -35,6 +35,7 @@ class CommitSeries final : public ClusterObserver {
     Statistics sent_bytes;
     Statistics runtime_cpu_us;
     Statistics longest_callback_us;
+    Statistics longest_recent_callback_us;  ///< Since the previous commit.
   };
 
   std::map<Step, Sample> samples_;

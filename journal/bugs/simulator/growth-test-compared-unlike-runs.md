@@ -8,4 +8,5 @@ epoch, since the report's maximum includes the start. The tile survey also raise
 **Fix.** 529 and 2,116 nodes have one patch each, and neither lists tiles. The test now also fails if a figure halves, as it did then. Bytes grow 1.09-fold and CPU time 1.23-fold. The plan of
 an epoch grows from 1.06 to 4.23 ms, and has an expected failure of its own. All times are simulated.
 
-**Limit.** A step's callback is hidden while it is shorter than that plan. A survey without tiles is one: it grows by 0.6 us per node.
+**Limit.** A survey without tiles grows by 0.6 us per node. That plan hid it, until the report got the longest callback of each step. It is the expected failure
+`test_no_step_blocks_the_root_for_longer_on_more_nodes`. Only planning off the root's event loop would remove it, which was not attempted.
