@@ -207,6 +207,7 @@ void StoppedArchiver::write_consumers() {
 }
 
 void StoppedArchiver::store_step(Step step) {
+  if (source_.is_left_to_later_logs(step)) return finish_job();
   // The other nodes would take a step that no record explains for that of another job, and contribute nothing more.
   if (!is_announced()) {
     return writer_.inspect_step(step, InspectionDepth::kSizes, [this](const std::string& defect) {

@@ -103,6 +103,10 @@ StepSet StoppedSource::list_kept_steps() {
   return steps;
 }
 
+bool StoppedSource::is_left_to_later_logs(Step step) {
+  return step > nodes_.run.committed_step && find_commits(step, 1).empty();
+}
+
 Step StoppedSource::get_acknowledged_step() const {
   const StoredRun& run = nodes_.run;
   // The commit history lags after a crash.

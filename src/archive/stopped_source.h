@@ -35,6 +35,8 @@ class StoppedSource final : public ArchiveSource {
   [[nodiscard]] Step get_acknowledged_step() const;
   /// All of the run's, with the last step. Throws Error.
   [[nodiscard]] StepSet list_kept_steps();
+  /// True if this log ends before `step`, and no other node's record has its commit. Throws Error.
+  [[nodiscard]] bool is_left_to_later_logs(Step step);
   /// The steps of which these disks have records, and of which only other nodes may know that the run has ended there.
   /// Throws Error.
   [[nodiscard]] std::set<Step> list_possible_end_steps() { return disks_.list_steps_after(get_acknowledged_step()); }
