@@ -5,7 +5,7 @@ import re
 import signal
 
 import pytest
-from cluster_harness import EXIT_RESUMABLE, get_status
+from cluster_harness import EXIT_RESUMABLE, get_status, run_nudge
 
 
 def pause_run(cluster):
@@ -31,6 +31,15 @@ def test_remote_watch_ends_when_a_paused_run_reaches_max_pause(start_cluster, pr
     cluster.kill_nodes(2)
     expected_lines = cluster.run.wait_for_exit(EXIT_RESUMABLE)
     assert watch.wait_for_exit() == expected_lines
+
+
+def test_local_watch_ends_when_a_paused_run_reaches_max_pause(start_cluster, processes):
+    cluster = start_cluster(3, "--max-pause", 5)
+    watch = processes.start_nudge("watch", "--data-dir", cluster.directory, "--timeout", 30)
+    watch.wait_for_lines(1)
+    cluster.kill_nodes(2)
+    cluster.run.wait_for_exit(EXIT_RESUMABLE)
+    assert watch.wait_for_exit() == run_nudge("watch", "--data-dir", cluster.directory).stdout.splitlines()
 
 
 def test_paused_run_prints_only_steps_in_three_logs(start_cluster):

@@ -542,7 +542,9 @@ PollResult Cluster::poll_without_nodes(Step& next_step, const CommitConsumer& co
     if (query_nodes(0)) return {{RunState::kRecovering, "the nodes answer slowly", next_step - 1}};
     return poll_directories(next_step, consume_commit, Step{});
   }
-  if (location_.directories.empty() && paused_stop_ && next_step > paused_stop_->committed_step)
+  // Directories that are still in use may record the end.
+  const bool awaits_directories = !location_.directories.empty() && has_live_endpoint_;
+  if (!awaits_directories && paused_stop_ && next_step > paused_stop_->committed_step)
     return {*paused_stop_, false, true};
   if (end_status_ && next_step > end_status_->committed_step && !query_nodes(0)) return {*end_status_, false, true};
   std::this_thread::sleep_for(has_had_contact_ ? 200ms : 10ms);

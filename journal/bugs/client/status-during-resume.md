@@ -10,3 +10,6 @@ starting", in place of a stored end. The flag counts only under the lock, so a r
 Before the new process has taken the lock, nothing can show it.
 
 **Test.** `test_status_shows_a_resume_that_loads_its_workload` fails without the fix, for `run` and `node`.
+
+**One unexplained failure.** The case `node` failed once on a loaded machine, and its output was not kept. It then passed 41 runs, and 240 more with 12 at a time on 4 cores.
+A reading of the locks, the reserved port and the query to the directory's former address found no race.

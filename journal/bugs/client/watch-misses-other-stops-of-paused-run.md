@@ -18,3 +18,6 @@ With 6 clients at random phases, 6 of 48 runs failed before, and none after.
 
 **Tests.** `test_remote_watch_ends_when_a_signal_stops_a_paused_run` and `test_remote_watch_ends_when_a_paused_run_reaches_max_pause`.
 `ClientExitTest.PollAfterTheAnnouncementOfAStopIsAnsweredBeforeTheExit` shows the race in the simulator, and fails if the poll is held for 0.5 s.
+
+**With `--data-dir`,** a model developer later found, the watch still waited for its timeout after `--max-pause`. Those nodes log no end, and the client used their announcement only
+without directories. It now does so once no process uses the directories. `test_local_watch_ends_when_a_paused_run_reaches_max_pause` has the case that failed.
