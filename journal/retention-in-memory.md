@@ -44,6 +44,15 @@ Peak MiB of the largest of 3 nodes with one worker, in single runs on 4 loaded c
 **Cost.** A node that cannot spill, and whose messages of one step exceed its limit, no longer computes the next step while one commits. Each extra checkpoint suspends new steps for a round
 through the tree and one log entry, and stores the state on 3 nodes. The wire format has three more messages, and the log a variable.
 
+Three alternating runs on a 32-core virtual machine compared 3d69ded9 with 53e43df1, which also has other fixes. They had 3 nodes of 10 workers, data in RAM, and every step committed, so no extra
+checkpoint occurred. The CPU time rose by 1%, and the geometric mean stayed within the former range. The first run of 3d69ded9 waited three times as long for its host's cores.
+
+| ms a step | 3d69ded9 | 53e43df1 |
+|---|---|---|
+| `heat` | 44.9, 38.9, 37.6 | 36.7, 32.3, 33.6 |
+| `euler` | 160.2, 110.3, 113.4 | 116.4, 117.6, 114.2 |
+| `blob` | 69.2, 47.2, 48.5 | 60.6, 52.1, 57.5 |
+
 ## What is left
 
 - The incompressible messages of one step stay in memory: `test_memory_bound_holds_with_one_long_step_in_ram`. A visit reserves up to 3 steps ahead, so the checkpoint can be 4 steps away.

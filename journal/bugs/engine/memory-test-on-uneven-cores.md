@@ -31,4 +31,4 @@ One arena would make all workers contend for its lock. A limit on the codec's wo
 
 **Cost.** A staged write of 2 to 4 MiB takes two system calls until the queue has had a larger one. That was not timed.
 
-**Test.** `test_memory_bound_holds_with_many_workers[64]`, unchanged. It still assumes an equal share of the patches.
+**Test.** `test_memory_bound_holds_with_many_workers[64]`, unchanged. It then passed 25 of 25 runs on two loaded cores. It still assumes an equal share of the patches.
