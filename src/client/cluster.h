@@ -147,6 +147,8 @@ class Cluster {
   /// Asks the members that `reply` has made known, and the coordinator. Returns true if no later step was committed
   /// at the time of the call.
   [[nodiscard]] bool update_to_newest_status(StatusReply& reply);
+  /// `reply` is from query_current_cluster. Throws Error if a former coordinator may have acknowledged a later step.
+  void check_step_is_newest(const StatusReply& reply);
   /// Ends the session that a poll has opened at `address`, unless it has been renewed.
   void end_poll_session(const Address& address);
   void switch_node();

@@ -229,6 +229,16 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
   }
 }
 
+void Cluster::check_step_is_newest(const StatusReply& reply) {
+  if (!reply.status.is_coordinator_new || has_ended(reply.status.state)) return;
+  // The coordinator's log has every acknowledged commit.
+  if (const Member* coordinator = find_coordinator_member(reply)) {
+    const auto newest = connection_->call(coordinator->address, StatusRequest{.needs_log_head = true}, kPollTimeout);
+    if (newest && newest->log_head && newest->log_head->committed_step <= reply.status.committed_step) return;
+  }
+  throw Error(describe_staleness(reply.status));
+}
+
 void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit) {
   Step next_step = first_step;
   bool is_reading = true;
@@ -238,9 +248,10 @@ void Cluster::read_commits(Step first_step, const CommitConsumer& consume_commit
     return is_reading = consume_commit(commit);
   };
   try {
-    const Step committed_step = query_current_cluster().status.committed_step;
-    while (is_reading && next_step <= committed_step)
+    const StatusReply reply = query_current_cluster();
+    while (is_reading && next_step <= reply.status.committed_step)
       is_reading = std::ranges::all_of(fetch_commits(next_step, kMaxCommitsPerReply, kImportTimeout), consume_next);
+    if (is_reading) check_step_is_newest(reply);
     return;
   } catch (const Error&) {
     if (!are_directories_current()) throw;
@@ -254,6 +265,7 @@ std::vector<SavedStep> Cluster::list_saved_steps(std::optional<Step> needed_step
   try {
     const StatusReply reply = query_current_cluster();
     const Step committed_step = reply.status.committed_step;
+    if (!needed_step || *needed_step > committed_step) check_step_is_newest(reply);
     return merge_saved_steps(
         list_steps_on_nodes(
             {reply.run_settings, reply.variables, committed_step}, committed_step,

@@ -121,6 +121,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     const RootAnnouncement& root = tree_.get_route().root;
     RunStatus status{RunState::kRecovering, root.reason, feed_.get_committed_step(), root.name};
     if (!tree_.get_route().path.empty()) status.coordinator_id = tree_.get_route().path.front();
+    status.is_coordinator_new = state_ && state_->position < LogPosition{root.generation, root.term};
     if (!feed_.get_view()) status.committed_step = std::max(status.committed_step, stored_.acknowledged_step);
     if (get_recovery_point().recomputation) status.recomputed_step = get_recovery_point().checkpoint.step;
     // The announcement is renewed only on the coordinator's next tick.
@@ -137,7 +138,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     } else if (pause_reason_ && !can_end_pause()) {
       status.state = RunState::kPaused;
       status.reason = *pause_reason_;
-    } else if (!state_ || !tree_.is_current()) {
+    } else if (!state_ || !tree_.is_current() || status.is_coordinator_new) {
       status.reason = "looking for the coordinator";
       // Clients take a named coordinator as proof that the answer is current.
       status.coordinator.clear();

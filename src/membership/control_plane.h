@@ -91,7 +91,10 @@ struct RunStatus {
   std::string coordinator;              ///< Its name, or empty.
   NodeId coordinator_id;                ///< Names need not be unique.
   std::optional<Step> recomputed_step;  ///< While lost steps are computed again: the last one that is stored.
-  NUDGE_FIELDS(state, reason, committed_step, coordinator, coordinator_id, recomputed_step)
+  /// No entry of the coordinator's term is acknowledged yet, so its predecessor may have acknowledged commits of its
+  /// log beyond `committed_step`. The state is then not kRunning.
+  bool is_coordinator_new = false;
+  NUDGE_FIELDS(state, reason, committed_step, coordinator, coordinator_id, recomputed_step, is_coordinator_new)
 
   /// The steps after this one are under way.
   [[nodiscard]] Step get_completed_step() const { return recomputed_step.value_or(committed_step); }
