@@ -72,6 +72,9 @@ target_link_libraries(chain_application PRIVATE nudge)
 add_executable(spawning_application tests/spawning_application.cpp)
 target_link_libraries(spawning_application PRIVATE nudge)
 
+add_executable(random_application tests/random_application.cpp)
+target_link_libraries(random_application PRIVATE nudge)
+
 add_executable(run_ahead_application tests/run_ahead_application.cpp)
 target_link_libraries(run_ahead_application PRIVATE nudge)
 
