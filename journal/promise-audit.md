@@ -485,3 +485,36 @@ seeds after `d8a22c32`. A seed belongs to one build, so the later seeds that pas
 - Nothing measured how evenly a replay was spread, or proved that a second fault came before its end. It came before the next commit.
 - `make test-planted-faults`, and the scripts that reproduce earlier bugs.
 - On 6 busy cores, the workers of one node seldom run at the same instant, so races between them are less likely than on a machine of their own.
+
+# The audit with stalling nodes
+
+A model tester that had written none of the code ran it on `3d69ded9`, on 5 cores of a loaded machine. No client saw a wrong digest, wrong byte, gap or repeat.
+It found one defect in two forms, which is fixed: [a new coordinator denied acknowledged steps](bugs/membership/new-coordinator-denies-a-step.md).
+
+| count | in 83 histories, with checks of 100 of the 383 promises |
+|---|---|
+| Delivered steps, each compared for its digest and order; exports, each hashed | 344,544; 11,875 |
+| Kills; pauses; partitions and one-way partitions; drains | 906; 397; 253; 40 |
+| Empty or replaced disks; old disks; exchanged directories; crashes of all nodes | 25; 9; 10; 52 |
+| Lost racks; recomputations | 10; 10 |
+| Histories in which changing nodes are suspended for 20 to 500 ms at a time; changes of the late nodes | 60; 219 |
+| Histories with 8 to 24 nodes; that allow nodes of 8 or more workers; with directories in RAM | 34; 15; 35 |
+| Histories of mesh examples; of over 2 minutes | 25; 7 |
+
+Nodes of different hosts used TCP. The two longest histories took 5 minutes, and committed 39,293 and 52,651 steps. Four ran under AddressSanitizer or
+ThreadSanitizer, without a report. Those two long ones and 11 others had the first part of the fix, which is the state `recovering`. The 11 sent 16,324 requests for the newest step,
+with no tolerance for a stale answer, and got none.
+
+**Random programs.** The stencil and the mesh library use the core API in few patterns. So `tests/random_application.cpp` draws valid programs: overlapping ranges, resized, created and
+moved blocks, messages that are received late or never, lagged reductions, ids that another patch spawns again, the largest id, `keep_step` and `end_run`. 388 simulations with faults, 102 real runs
+(29 of them with kills or stops and resumes) and 9 of the histories agreed with `reference`. One more simulation was ended after 25 s, and not repeated.
+
+| other flag | verdict |
+|---|---|
+| `implicit` under `--policy shuffle` and stalls committed nothing in 75 s. | Slow: tasks ran throughout, and it had computed 3 of the interval's 30 steps. |
+| `watch --report` exited with 1 after the stop of a paused run, twice. | Such a run has no report. |
+| `series` differed from the reference's. | The checker: a column is `round_2` or `round_2[0]`, by the longest result in the requested steps. |
+| Drained nodes exited, twice. | The checker expected one drain at a time. |
+| Under ThreadSanitizer, the copy for `--audit-fraction` reads a `writes_disjoint` range while a sibling task writes it. | Not changed. The audited task does not use those bytes. |
+
+Not covered: separate machines, more than 24 real nodes and thus mirrors, the loss of unsynced writes, and the memory bound.
