@@ -106,6 +106,27 @@ TEST_P(LateNodesTest, StayLateUnderANewRoot) {
               testing::IsEmpty());
 }
 
+TEST_P(LateNodesTest, ChangeNoLayoutWhileTheyTurnOver) {
+  const auto get_map = [&]() -> const TileMap& { return get_node(0).get_tile_table().get_last_map(); };
+  const auto get_layout = [&] {
+    return get_map().is_compact() ? std::nullopt : std::optional(get_map().get_lattice());
+  };
+  std::optional<Lattice> layout = get_layout();
+  int layout_change_count = 0;
+  const auto count_layout_change = [&] {
+    layout_change_count += std::exchange(layout, get_layout()) != get_layout() ? 1 : 0;
+    return false;
+  };
+  for (std::size_t period = 0; period < 20; ++period) {
+    std::set<NodeId> late_nodes;
+    for (std::size_t index = 0; index < (period + 1) % 3; ++index)
+      late_nodes.insert(get_id((3 * period + index) % kNodeCount));
+    get_node(0).set_late_nodes(late_nodes);
+    cluster_->get_simulator().run_until(count_layout_change, 3s);
+  }
+  EXPECT_EQ(layout_change_count, 0);
+}
+
 class LateLatticeNodesTest : public LateNodesTest {};
 
 TEST_P(LateLatticeNodesTest, GiveTheirTilesToTheNeighborsAndGetThemBack) {
