@@ -63,6 +63,14 @@ TEST_F(OwnerSelectionTest, KeepsLateAndDegradedOwnersIfTheOthersLackMemory) {
   EXPECT_THAT(select_with_late_ranks({}).owner_ranks, ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(OwnerSelectionTest, KeepsALateOwnerIfTheOthersWouldExceed85PercentOfTheirBudgets) {
+  create_members(4);
+  for (NodeLoad& load : loads_) load.memory_budget_bytes = 155;
+  EXPECT_THAT(select_with_late_ranks({1}).owner_ranks, ElementsAre(0, 1, 2, 3));
+  for (NodeLoad& load : loads_) load.memory_budget_bytes = 160;
+  EXPECT_THAT(select_with_late_ranks({1}).owner_ranks, ElementsAre(0, 2, 3));
+}
+
 TEST_F(OwnerSelectionTest, KeepsALateOwnerWhosePatchFitsNoOtherMember) {
   create_members(9);
   for (NodeLoad& load : loads_) load.memory_budget_bytes = 190;

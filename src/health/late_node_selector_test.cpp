@@ -45,6 +45,7 @@ class LateNodeSelectorTest : public testing::Test {
     for (int round = 0; round < round_count; ++round) {
       std::map<NodeId, WaitSample> samples;
       for (const Member& member : view_->get_members()) {
+        if (unsampled_nodes_.contains(member.id)) continue;
         const bool is_hidden = hides_late_stalls_ && selector_.get_late_nodes().contains(member.id);
         std::vector<Duration> stalls = draw_stalls(is_hidden ? 0 : stalled_fractions_[member.id]);
         if (const auto pause = pauses_.extract(member.id)) stalls.push_back(pause.mapped());
@@ -67,6 +68,7 @@ class LateNodeSelectorTest : public testing::Test {
   std::map<NodeId, StallHistory> histories_;
   std::map<NodeId, double> stalled_fractions_;
   std::map<NodeId, Duration> pauses_;  ///< Of the next round.
+  std::set<NodeId> unsampled_nodes_;
   bool hides_late_stalls_ = false;
   double phase_seconds_ = 0;
   float idle_fraction_ = 0;
@@ -112,6 +114,38 @@ TEST_F(LateNodeSelectorTest, IdleTimeOfAColdStartOrOfAHandoverMakesNoNodeLate) {
   }
   idle_fraction_ = 0.5F;
   EXPECT_EQ(add_rounds(6), 1);
+}
+
+TEST_F(LateNodeSelectorTest, SmallGainMustAddUpAndATinyOneNeverDoes) {
+  start_cluster(200, 0.1, 0.022F);
+  stalled_fractions_[{2}] = 0.3;
+  EXPECT_EQ(add_rounds(100), 0);
+  idle_fraction_ = 0.045F;
+  EXPECT_EQ(add_rounds(6), 0);
+  EXPECT_EQ(add_rounds(10), 1);
+}
+
+TEST_F(LateNodeSelectorTest, LateNodeThatShowsAThirdOfItsStallsStaysLate) {
+  for (const auto& [node_count, ordinary_fraction] : {std::pair(12, 0.05), std::pair(5, 0.0)}) {
+    start_cluster(node_count, 0.15, 0.55F);
+    stall_all_nodes(ordinary_fraction);
+    stalled_fractions_[{5}] = 0.4;
+    add_rounds(5);
+    ASSERT_THAT(selector_.get_late_nodes(), ElementsAre(NodeId{5})) << node_count;
+    stalled_fractions_[{5}] /= 3;
+    EXPECT_EQ(add_rounds(50), 0) << node_count;
+  }
+}
+
+/// In a large cluster, the sample filter drops ordinary samples.
+TEST_F(LateNodeSelectorTest, LateNodeWithoutSamplesIsReadmitted) {
+  start_cluster(24, 0.15, 0.55F);
+  stalled_fractions_[{5}] = 0.4;
+  add_rounds(5);
+  ASSERT_THAT(selector_.get_late_nodes(), ElementsAre(NodeId{5}));
+  unsampled_nodes_ = {NodeId{5}};
+  add_rounds(20);
+  EXPECT_THAT(selector_.get_late_nodes(), IsEmpty());
 }
 
 TEST_F(LateNodeSelectorTest, EqualStallsOfAllNodesRarelyMakeOneLate) {
