@@ -199,8 +199,11 @@ std::uint64_t FatalTaskDetector::on_call_begin(const ApplicationCall& call) {
   context_.platform.executor.block_worker(
       [this, serial, activation, probe,
        running = RunningCall{call.get_step(), describe_call()}](Executor::ResumeFunction resume_worker) {
-        own_calls_[serial] = {
-            .call = running, .activation = activation, .resume_worker = std::move(resume_worker), .probe = probe};
+        own_calls_[serial] = {.call = running,
+                              .activation = activation,
+                              .resume_worker = std::move(resume_worker),
+                              .probe = probe,
+                              .block_time = context_.platform.clock.get_time()};
         announce_call(serial);
       });
   absl::Cleanup end_failed_call = [&] { on_call_end(serial); };
@@ -276,6 +279,8 @@ void FatalTaskDetector::release_call(std::uint64_t serial, const std::string& re
   OwnCall& own = own_calls_.at(serial);
   if (!own.resume_worker) return;
   context_.platform.clock.cancel_timer(own.timer);
+  // Otherwise the health monitor takes the wait for a stall of this node's CPU.
+  context_.counters.idle_times.recovery += context_.platform.clock.get_time() - own.block_time;
   std::exchange(own.resume_worker, {})(refusal);
   if (!refusal.empty()) own_calls_.erase(serial);
 }

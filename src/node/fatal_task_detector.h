@@ -48,6 +48,7 @@ class FatalTaskDetector final : private CallListener {
     Executor::ResumeFunction resume_worker;  ///< Empty once it has been called.
     TimerId timer;
     std::shared_ptr<std::optional<ProbeOrder>> probe;  ///< The worker reads it once it has been resumed.
+    TimePoint block_time;                              ///< When its worker was blocked.
   };
 
   // On the workers.

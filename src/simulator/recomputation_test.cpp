@@ -4,6 +4,7 @@
 #include "archive/offline_reader.h"
 #include "recovery/recomputation.h"
 #include "simulator/checkers/archive_checker.h"
+#include "simulator/degradation.h"
 #include "simulator/intercepted_application.h"
 #include "simulator/testing/recomputation_fixture.h"
 #include "simulator/volume_reader.h"
@@ -71,6 +72,24 @@ TEST_F(RecomputationTest, SeparateRunCommitsNoStepThatDiffersFromTheHistoryOfIts
   EXPECT_TRUE(wait_for_reason("step 30 was computed again and differs from its commit"));
   get_simulator().run_for(10s);
   EXPECT_LT(get_cluster().get_acknowledged_step(), Step{30});
+}
+
+/// The calls of the next steps wait for their witnesses, and longer on the node with the delay.
+TEST_F(RecomputationTest, AnnouncedCallsAfterItMakeNoCpuSlow) {
+  application_ = stencil::create_application(
+      stencil::parse_workload("mesh = {patches_per_node = 32, patch_cells = 4, fields = 1}\n"
+                              "cost = {min_ms = 3.0, max_ms = 3.0}"),
+      9);
+  lose_records({3});
+  erase_lost_disks();
+  degrade_machine(get_simulator(), *get_cluster().list_running_machines().back(), {.link_delay = 15ms});
+  const auto has_slow_cpu = [&] {
+    return std::ranges::count(get_cluster().get_newest_view()->get_members(), Resource::kCpu, &Member::slow_resource) >
+           0;
+  };
+  ASSERT_TRUE(get_simulator().run_until(
+      [&] { return has_slow_cpu() || get_cluster().get_acknowledged_step() >= Step{14}; }, 3min));
+  EXPECT_FALSE(has_slow_cpu());
 }
 
 TEST_F(RecomputationTest, StartsFromTheNewestArchivedStep) {
