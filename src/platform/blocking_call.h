@@ -4,9 +4,9 @@
 #include <future>
 #include <memory>
 #include <string>
-#include <thread>
 
 #include "base/check.h"
+#include "base/detached_thread.h"
 #include "base/ids.h"
 
 namespace nudge {
@@ -18,7 +18,7 @@ auto start_blocking_call(Function function) {
   const auto task = std::make_shared<std::packaged_task<decltype(function())()>>(std::move(function));
   auto result = task->get_future();
   try {
-    std::thread([task] { (*task)(); }).detach();
+    start_detached_thread([task] { (*task)(); });
   } catch (const std::system_error&) {
     (*task)();
   }

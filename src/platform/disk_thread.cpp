@@ -4,9 +4,9 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/check.h"
+#include "base/detached_thread.h"
 #include "platform/cpu_clock.h"
 #include "platform/process_tuning.h"
 
@@ -45,7 +45,7 @@ std::shared_ptr<DiskThread> DiskThread::start_thread(EventLoop& loop, const std:
                                                      bool is_background) {
   auto disk_thread = std::make_shared<DiskThread>(loop, directory, access, std::move(statistics));
   try {
-    std::thread(&DiskThread::run_rounds, disk_thread, is_background).detach();
+    start_detached_thread([disk_thread, is_background] { disk_thread->run_rounds(is_background); });
   } catch (const std::system_error& error) {
     // Callers take a std::system_error for an error of the disk.
     throw_error("cannot start a thread for disk I/O: {}; check `ulimit -u`, `-d` and `-v`", error.what());

@@ -1,7 +1,6 @@
 #include "supervisor/incident_relay.h"
 
-#include <thread>
-
+#include "base/detached_thread.h"
 #include "client/connection.h"
 
 namespace nudge {
@@ -50,13 +49,13 @@ void IncidentRelay::send_incidents(const std::vector<Incident>& incidents) const
   try {
     const IncidentsRequest request{.node_name = incidents.back().node_name, .incidents = incidents};
     const std::lock_guard guard(mutex_);
-    std::thread([request, print_failure, secret = secret_, recipients = recipients_] {
+    start_detached_thread([request, print_failure, secret = secret_, recipients = recipients_] {
       try {
         ClientConnection(secret).call_all(recipients, request, kRelayTimeout, [](const auto&) { return false; });
       } catch (const std::exception& error) {
         print_failure(error);
       }
-    }).detach();
+    });
   } catch (const std::exception& error) {
     // A node that is out of memory may be unable to start the thread, and still publishes the incident itself.
     print_failure(error);

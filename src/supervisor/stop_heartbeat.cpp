@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/detached_thread.h"
 #include "platform/blocking_call.h"
 
 namespace nudge {
@@ -53,21 +54,23 @@ void StopHeartbeat::report_activity(bool is_paused) {
   const char* suffix = is_paused ? kPausedSuffix : kRunningSuffix;
   if (pending_suffix_) return pending_suffix_->store(suffix);
   pending_suffix_ = std::make_shared<std::atomic<const char*>>(suffix);
-  std::thread([path = path_.string(), pending_suffix = pending_suffix_, stop_token = stop_source_.get_token()] {
-    for (std::string last_value; !stop_token.stop_requested(); std::this_thread::sleep_for(kUpdateInterval)) {
-      if (const char* due_suffix = pending_suffix->exchange(nullptr)) write_if_unchanged(path + due_suffix, last_value);
-    }
-  }).detach();
+  start_detached_thread(
+      [path = path_.string(), pending_suffix = pending_suffix_, stop_token = stop_source_.get_token()] {
+        for (std::string last_value; !stop_token.stop_requested(); std::this_thread::sleep_for(kUpdateInterval)) {
+          if (const char* due_suffix = pending_suffix->exchange(nullptr))
+            write_if_unchanged(path + due_suffix, last_value);
+        }
+      });
 }
 
 void StopHeartbeat::report_expired_pause() const {
-  if (!path_.empty()) std::thread([path = path_.string() + kExpiredSuffix] { std::ofstream{path}; }).detach();
+  if (!path_.empty()) start_detached_thread([path = path_.string() + kExpiredSuffix] { std::ofstream{path}; });
 }
 
 void StopHeartbeat::start_updates() {
   if (path_.empty() || std::exchange(is_started_, true)) return;
   // Detached, so that a hung file system does not block the exit.
-  std::thread(update_heartbeat, path_, stop_source_.get_token()).detach();
+  start_detached_thread([path = path_, stop_token = stop_source_.get_token()] { update_heartbeat(path, stop_token); });
 }
 
 bool StopHeartbeat::wait_for_other_nodes() {

@@ -4,7 +4,8 @@
 
 #include <asio/post.hpp>
 #include <cstring>
-#include <thread>
+
+#include "base/detached_thread.h"
 
 namespace nudge {
 namespace {
@@ -51,7 +52,7 @@ void HostResolver::resolve_address(const HostAndPort& target, Callback callback)
   static_cast<void>(asio::ip::make_address(target.host, parse_error));
   if (!parse_error) return run_lookup();
   try {
-    std::thread(run_lookup).detach();
+    start_detached_thread(run_lookup);
   } catch (const std::system_error& error) {
     asio::post(io_context_, [this, key, code = error.code(), state = shared_state_] {
       if (!state->is_destroyed) finish_lookup(key, code, {});
