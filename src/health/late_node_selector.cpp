@@ -106,7 +106,8 @@ void LateNodeSelector::record_round(const std::map<NodeId, WaitSample>& samples,
     nodes_[node].stalls = sample.stalls;
     nodes_[node].sample_round = round_;
     if (has_work(view_->get_members()[*rank]) && is_representative(node, view_->get_size()))
-      idle_fractions.push_back(std::clamp(sample.idle_fraction - sample.storage_idle_fraction, 0.0F, 1.0F));
+      idle_fractions.push_back(
+          std::clamp(sample.idle_fraction - sample.storage_idle_fraction - sample.recovery_idle_fraction, 0.0F, 1.0F));
   }
   for (auto& [node, state] : nodes_) {
     if (round_ - state.sample_round >= kSampleLifetimeRoundCount) state.stalls = {};

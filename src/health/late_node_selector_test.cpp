@@ -50,8 +50,10 @@ class LateNodeSelectorTest : public testing::Test {
         std::vector<Duration> stalls = draw_stalls(is_hidden ? 0 : stalled_fractions_[member.id]);
         if (const auto pause = pauses_.extract(member.id)) stalls.push_back(pause.mapped());
         histories_[member.id].add_round(1s, stalls);
-        samples[member.id] = {
-            .node = member.id, .idle_fraction = idle_fraction_, .stalls = histories_[member.id].build_histogram()};
+        samples[member.id] = {.node = member.id,
+                              .idle_fraction = idle_fraction_,
+                              .stalls = histories_[member.id].build_histogram(),
+                              .recovery_idle_fraction = recovery_idle_fraction_};
       }
       decision_count += selector_.add_round(samples, 1, 1 / phase_seconds_) ? 1 : 0;
     }
@@ -72,6 +74,7 @@ class LateNodeSelectorTest : public testing::Test {
   bool hides_late_stalls_ = false;
   double phase_seconds_ = 0;
   float idle_fraction_ = 0;
+  float recovery_idle_fraction_ = 0;
 };
 
 TEST_F(LateNodeSelectorTest, StallingNodesAreLateWithinSecondsAndUntilTheirStallsEnd) {
@@ -113,6 +116,15 @@ TEST_F(LateNodeSelectorTest, IdleTimeOfAColdStartOrOfAHandoverMakesNoNodeLate) {
     EXPECT_EQ(add_rounds(20), 0);
   }
   idle_fraction_ = 0.5F;
+  EXPECT_EQ(add_rounds(6), 1);
+}
+
+TEST_F(LateNodeSelectorTest, IdleTimeOfARecoveryMakesNoNodeLate) {
+  start_cluster(200, 1, 0.7F);
+  for (std::uint64_t id = 1; id <= 20; ++id) stalled_fractions_[{id}] = 0.25;
+  recovery_idle_fraction_ = 0.67F;
+  EXPECT_EQ(add_rounds(30), 0);
+  recovery_idle_fraction_ = 0;
   EXPECT_EQ(add_rounds(6), 1);
 }
 

@@ -78,6 +78,7 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
   const Reading end{platform_.clock.get_time(),
                     idle.halo_wait + idle.reduction_wait + idle.no_work + idle.storage + idle.recovery,
                     idle.storage,
+                    idle.recovery,
                     platform_.process.get_cpu_time(),
                     counters.task_cpu_time,
                     platform_.process.get_peak_rss_bytes()};
@@ -91,6 +92,7 @@ WaitSample WaitMeter::take_sample(const NodeCounters& counters, std::optional<do
   WaitSample sample{platform_.process.get_node_id(), compute_fraction(&Reading::idle_time),
                     compute_fraction(&Reading::storage_idle_time),
                     static_cast<float>(compute_fraction(&Reading::task_cpu_time) / task_slowdown)};
+  sample.recovery_idle_fraction = compute_fraction(&Reading::recovery_idle_time);
 
   // The ratio of a node that hardly runs is noise.
   constexpr double kMinRunningFraction = 0.15;

@@ -38,8 +38,10 @@ struct WaitSample {
   float received_bytes_per_second = 0;
   float peak_link_bytes_per_second = 0;  ///< A lower bound of this node's bandwidth, from its recent samples.
   StallHistogram stalls;                 ///< Of several samples.
+  float recovery_idle_fraction = 0;
   NUDGE_FIELDS(node, idle_fraction, storage_idle_fraction, task_fraction, cpu, disk, received_units_per_second,
-               median_link_delay, slowest_links, received_bytes_per_second, peak_link_bytes_per_second, stalls)
+               median_link_delay, slowest_links, received_bytes_per_second, peak_link_bytes_per_second, stalls,
+               recovery_idle_fraction)
 };
 
 /// The lower median, or 0 if `values` is empty.
@@ -93,6 +95,7 @@ class WaitMeter final : public MessageObserver {
     TimePoint time;
     Duration idle_time{};
     Duration storage_idle_time{};
+    Duration recovery_idle_time{};
     Duration process_cpu_time{};
     Duration task_cpu_time{};
     std::uint64_t peak_rss_bytes = 0;
