@@ -75,10 +75,41 @@ In `solver`, the third node was late 1 to 2 s after the first two. With seed 2, 
 
 On 12 machines of 8 cores, of which 3 or 4 stalled, `blob` took 122 and 126 ms a step with an early version of the selection, and 225 and 193 with it switched off in the same build. Those are two runs each.
 
+## Why the rule for a slow CPU remains
+
+Neither rule can replace the other, because they see different faults. On 8 simulated nodes, a node whose tasks take 20 times as long never becomes late: it has no stalls, and only the audits show it. The old rule degrades it.
+A node that stalls for 30% of the time is late within seconds, and the old rule never acts on it. A core that other processes share is a third case: the kernel prefers the probe's sleeping thread, so only the workers' lost time shows it.
+
+The model could take the workers' slowdown as a lower capacity. But a late node has no tasks to measure, so it would need the probes of a degraded one, which is the old rule again. Its evidence is also noisy on a shared host, so it
+keeps its 4 to 7 rounds. On 499 machines both acted in the same runs of `campaign.toml`: the old rule on up to 3 nodes with a slowdown of 3.4 to 4.6.
+
+## Do layouts oscillate?
+
+A report said that a lattice was adopted about 10 times in a minute under changing stalls. It had no command, and was not reproduced.
+
+| runs | changes of the layout |
+|---|---|
+| 17 simulations of 6 to 200 nodes, with stencil workloads and `blob`, most with other stalling nodes every 5 to 10 s | at most 1 in a run of up to 110 s |
+| 20 changes of the late set in 60 s, on 8 simulated nodes, under a compact placement and two lattices | none |
+| 10 runs on 499 machines, of up to 250 s | 1 in each of two runs with faults |
+
+What does recur at that rate is `restore_residues`, which also ends in `adopt_layout`. It runs once per readmission, and moves only that node's share. Before dcd4a2ec, a trial also made a new lattice at each change. Either may be what was seen.
+An epoch resets the threshold that each change doubles, but also the savings, which need 3 surveys. `LateNodesTest.ChangeNoLayoutWhileTheyTurnOver` keeps the second row, and fails if the threshold is removed.
+
+## Can the tests fail?
+
+Each of 21 mutations was switched on alone.
+
+| mechanism | mutations that a test found | those that none found, and their new test |
+|---|---|---|
+| the selector and the model | no selection, no readmission, single pauses count, no comparison with the typical node, no backoff, no limit of a third, that limit only before failures, no bound by the idle time, free capacity | no minimum gain, no cost of a change, no factor for large clusters: `SmallGainMustAddUpAndATinyOneNeverDoes`. Each of the two threefold weights: `LateNodeThatShowsAThirdOfItsStallsStaysLate`. Samples never expire: `LateNodeWithoutSamplesIsReadmitted`. |
+| the owners and their budgets | late nodes stay owners, whole patches need not fit, a substitute needs no memory | no check of the total, which the check of whole patches masked, and no margin of 15%: `KeepsALateOwnerIfTheOthersWouldExceed85PercentOfTheirBudgets`. |
+
+The 21st was the layouts' threshold. `tests/test_stalls.py` went on after 8 s whether or not the node had lost its work, so it passed without the health monitor. It now waits for the decision, and lengthens the stalls after 8 s for a loaded host.
+
 ## Open
 
 - **A node without work hides its stalls.** An idle machine showed a third of its steal time or less. On 12 machines, some fell from 20% to 1% when they became late, and stalled again 3 s after their readmission. The set then
   changed about every 5 s. The threefold weight now also applies to the test for outliers, but its effect on machines was not measured. A new root also forgets how often a node has been late.
-- The rule for a slow CPU remains beside the model, for busy cores and slow processors. Its evidence is noisy on a shared host, so it keeps its 4 to 7 rounds.
 - The model sees one core's stalls of a node with several workers, so it underestimates them.
 - A healthy `blob` was 2 to 4% slower in both comparisons, with overlapping ranges. The probe's 100 wake-ups per second preempt a pinned worker, which may be the cause. A longer interval while no stall occurs was not tried.

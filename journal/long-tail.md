@@ -101,7 +101,7 @@ The goal was 1.5 for the first two, and no loss for the main job.
 - **Euler meets it,** with gains of 1.4 to 2.0 in the three pairs. A nearly equal build gained only 1.19 in one earlier pair of 70 steps on the same machines (470 against 396), so the figure is uncertain.
 - **`solver.toml` misses it,** with 1.06 to 1.58 in the pairs. One pair of the earlier build gave 1.23 (2,214 against 1,800).
 - **`campaign.toml` may be 2 to 5% slower** after its first steps. It lost 4 of 6 pairs, and the ranges overlap. In its traced run, the selection took the work of 21 nodes, and expected 571 ms of each 1,170 to be a wait for stalls. The whole run idled for 18%,
-  so it probably judged by the cold start. That is not fixed.
+  so it probably judged by the cold start. [It did](bugs/health/cold-start-makes-nodes-late.md).
 
 The final build was not timed on a calm set. There 3b5c6a5 is already within 1.3 times the limit for `solver.toml`, so little can be gained.
 
@@ -157,3 +157,56 @@ median, and lost 21% of their core.
 1. Is `campaign.toml` on 499 machines still slower than at 3b5c6a5 once the selection ignores the cold start, and do Euler and `solver.toml` keep their gains? The tail is a maximum over all machines.
 2. Do the faults that 3b5c6a5 survived there still leave the reference's digests, after the changes to recovery and balancing?
 3. After a fifth of the machines is lost for good, how soon does the recomputation begin, how many epochs does that take, and how fast is it? The storm of evictions needed the slow connection setup of separate machines.
+
+A fourth set, D, of 499 machines ran 0a1aede5, with the method above and in racks of 32. Its worst machines stalled for up to 64% of the time. All 17 runs are listed, but for a first one of 6 steps. Every digest of
+each equals the reference's, in order and without gaps.
+
+### Speed
+
+In the order of the runs, each of 3b5c6a5 before its partner.
+
+| case | steps | 3b5c6a5 | 0a1aede5 | speedup | late nodes |
+|---|---|---|---|---|---|
+| `campaign.toml` | 24 | 1,324, 1,284, 1,281 | 1,292, 1,277, 1,281 | 1.00 | 6, 0, 15 |
+| the same from step 1 | | 1,277, 1,246, 1,230 | 1,245, 1,229, **1,257** | 1.00 | |
+| Euler | 80 | 604, 569 | 404, 367 | 1.52 | 32 to 66 |
+| `solver.toml` | 18 | 2,245 | 1,642 | 1.37 | 32 to 60 |
+
+`campaign.toml` is no longer slower. But the build before the fix did not run on this set, so the simulation is the only direct comparison. **The start still counts in part:** of its 7 runs, 3 made 6 to 15 nodes late within the first 5 steps, where the nodes seemed to wait for 20 to 34% of a phase.
+The run of 170 steps had no late node before its partition.
+
+### Faults
+
+One run of `campaign.toml`, of 170 steps. A node's own script killed or stopped it at a fixed time. The earlier column is of other machines, and of separate runs.
+
+| fault | longest commit gap | at 3b5c6a5 | ms a step afterwards |
+|---|---|---|---|
+| 2 nodes are killed 1 s apart, for good | 1.8 s | 1.0 s, with Euler | 1,216, with the fault |
+| the rack of the root and of 3 of the 18 join addresses is killed, and returns empty after 15 s | 3.5 s | 7.6 s | 1,235 |
+| 6 kills, 6 emptied disks and 6 pauses of 2 to 7 s, one every 4 s | 3.3 s | 3.5 s | 1,476 meanwhile, then 1,264 |
+| a partition of 250 and 249 machines for 20 s | 17.8 s, then 5.0 s | 15 s | 1,370 |
+
+It took 35 epochs. Outside the partition, only the killed and the paused nodes were evicted. **One node [crashed](bugs/transport/crash-in-pthread-detach.md) at the end of the run,** after the last commit.
+
+### A fifth of the machines
+
+Each node was killed if a hash of its index and of the run's name was divisible by 5, all at the same time, 32 s after the start. So their peers saw resets, and not silence. `--recompute-after 5`.
+Run 3 also has the first fix of [the announced calls](bugs/health/announced-calls-look-like-stalls.md).
+
+| | run 1 | run 2 | run 3 | 3b5c6a5 | goal |
+|---|---|---|---|---|---|
+| machines lost | 92 | 80 | 100 | | |
+| records without a copy | 279 | none | 714 | | |
+| from the loss to the first recomputed step | 16.0 s | | 15.3 s | over 105 s; about 40 s | 25 s |
+| epochs from the loss to the end of the recomputation | 3 | 2, for the loss | 4 | 188; 42 | 10 |
+| healthy nodes evicted | 0 | 0 | 0 | many | 0 |
+| a recomputed step, of steps 2 to 22 | 1,412 | | 1,415 | | |
+| over those steps on 499 machines, divided by the survivors' share | 0.92 | | 0.91 | 3 | 1.2 |
+| a step well after it | 1,466 | 1,530 | 1,519 | | |
+| from the loss to the next new commit | 56 s | 3.6 s between commits | 57 s | | |
+| epochs for slow nodes in the rest of the run | 6 | | 2 | | |
+
+The three goals are met. The ratio is the same against the 1,530 ms of run 2.
+
+**The steps after the recomputation are slow.** The commits of 7 steps were 2.8 to 7.7 s apart, and the last recomputed step waited too. That loses about 35 s, as much as the recomputation itself takes. Every call of those steps waits for a witness,
+since [a fatal task may have caused the loss](bugs/recovery/recomputation-forgot-fatal-task.md). That cost remains.
