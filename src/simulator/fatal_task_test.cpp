@@ -25,6 +25,7 @@ struct FatalTaskOptions {
   bool awaits_backup = false;
   /// The task is fatal only on nodes that have borrowed it.
   bool spares_owners = false;
+  bool kills_parent_of_probe = false;
   /// Runs first, and gets the machines that the task has ended so far.
   std::function<void(SimulatedCluster&, const std::vector<Machine*>&)> inject_faults;
 };
@@ -75,7 +76,7 @@ class FatalTaskRun final : ClusterObserver {
       const TaskKey key = get_task_key(task);
       if (!is_running_task_copy() && key.step >= kFatalStep) owners_[key.patch].insert(&machine);
       if (is_fatal_(task) && !(options_.spares_owners && owners_[key.patch].contains(&machine))) {
-        kill_simulated_probe();
+        if (!options_.kills_parent_of_probe) kill_simulated_probe();
         if (std::exchange(options_.awaits_backup, false)) {
           (waiting_machine_ = &machine)->pause();
         } else {
@@ -214,6 +215,23 @@ TEST(FatalTask, CorrectTaskIsNotBlamedForNodesThatStayAbsent) {
   EXPECT_EQ(run.get_cluster().get_acknowledged_step(), kLastStepOfRun);
 }
 
+/// Expected to fail: see the known issues in README.md. The fifth node fails during the probe.
+TEST(FatalTask, CorrectTaskIsNotBlamedForThreeNodesThatStayAbsent) {
+  TaskSelector selector(false);
+  std::size_t loss_count = 0;
+  FatalTaskRun run("none", 0, [&](const TaskContext& task) { return selector.is_selected(task) && loss_count++ < 5; },
+                   {.kills_parent_of_probe = true});
+  const std::string failure_reason = run.get_cluster().find_failure_reason();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_reason, ""), "was running when its node was lost");
+}
+
+TEST(FatalTask, TaskThatAlsoEndsTheParentOfItsProbeFailsTheRun) {
+  TaskSelector selector(false);
+  FatalTaskRun run("none", 0, std::bind_front(&TaskSelector::is_selected, &selector), {.kills_parent_of_probe = true});
+  EXPECT_LE(run.count_dead_nodes(), 5U);
+  EXPECT_THAT(run.get_cluster().find_failure_reason(), testing::HasSubstr("was running when its node was lost"));
+}
+
 TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLent) {
   for (const std::uint64_t seed : {0, 1, 2, 3, 246, 288}) {
     TaskSelector selector(true);
@@ -232,20 +250,44 @@ TEST(FatalTask, TaskThatEndsOnlyItsThievesIsNoLongerLentAfterItsPatchMoves) {
   EXPECT_LE(run.count_dead_nodes(), 2U);
 }
 
+/// Expected to fail: see the known issues in README.md.
+TEST(FatalTask, TaskThatEndsOnlyItsThievesEndsTwoNodesInEveryOrderOfMoves) {
+  std::size_t max_dead_count = 0;
+  // Which seeds fail depends on the timing. About 1 in 20 does.
+  for (std::uint64_t seed = 45; seed < 245 && max_dead_count <= 2; ++seed) {
+    TaskSelector selector(true);
+    FatalTaskRun run("shuffle", seed, std::bind_front(&TaskSelector::is_selected, &selector), {.spares_owners = true});
+    max_dead_count = run.count_dead_nodes();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_dead_count, 2U), "max_dead_count");
+}
+
+/// True for the tasks of the first 4 patches that begin kFatalStep.
+FatalTaskRun::TaskPredicate select_four_patches() {
+  return [patches = std::set<PatchId>()](const TaskContext& task) mutable {
+    if (task.get_stage().step != kFatalStep) return false;
+    if (patches.size() < 4) patches.insert(task.get_stage().patch);
+    return patches.contains(task.get_stage().patch);
+  };
+}
+
 TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumOfVoters) {
-  std::size_t lost_quorum_count = 0;
   // In the seeds 15 and 24, the losses also take all copies of a record, and the nodes restart to compute it again.
   for (const std::uint64_t seed : {0, 1, 2, 6, 7, 15, 24}) {
-    std::set<PatchId> patches;
-    FatalTaskRun run(kDefaultPolicyName, seed, [&](const TaskContext& task) {
-      if (task.get_stage().step != kFatalStep) return false;
-      if (patches.size() < 4) patches.insert(task.get_stage().patch);
-      return patches.contains(task.get_stage().patch);
-    });
-    lost_quorum_count += lacks_voter_quorum(run.get_cluster().list_running_machines()) ? 1 : 0;
+    FatalTaskRun run(kDefaultPolicyName, seed, select_four_patches());
+    EXPECT_FALSE(lacks_voter_quorum(run.get_cluster().list_running_machines())) << seed;
     EXPECT_THAT(run.get_cluster().find_failure_reason(), testing::HasSubstr("SIGKILL")) << seed;
   }
-  EXPECT_EQ(lost_quorum_count, 0U);
+}
+
+/// Expected to fail: see the known issues in README.md. In about 1 seed of 8, 3 of the 4 owners are voters.
+TEST(FatalTask, TasksOfSeveralPatchesLeaveAQuorumWhicheverNodesOwnThem) {
+  std::size_t lost_quorum_count = 0;
+  for (std::uint64_t seed = 4; seed < 104 && lost_quorum_count == 0; ++seed) {
+    FatalTaskRun run(kDefaultPolicyName, seed, select_four_patches());
+    lost_quorum_count += lacks_voter_quorum(run.get_cluster().list_running_machines()) ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_quorum_count, 0U), "lost_quorum_count");
 }
 
 /// Expected to fail: see the known issues in README.md.

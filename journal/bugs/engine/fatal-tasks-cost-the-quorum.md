@@ -15,4 +15,4 @@
 
 - **What remains:** In 7 of those 8 seeds only the 4 first owners died, and 3 of them were voters. Nothing can react before that. The eighth lost 14 nodes, and was not traced.
 - **Cost:** After two losses, a replay has 3 fewer heirs on a cluster of up to about 130 nodes, and 3 nodes borrow nothing for 8 steps.
-- **Test:** `FatalTask.TasksOfSeveralPatchesLeaveAQuorumOfVoters`.
+- **Test:** `FatalTask.TasksOfSeveralPatchesLeaveAQuorumOfVoters`, and the expected failure `TasksOfSeveralPatchesLeaveAQuorumWhicheverNodesOwnThem`.

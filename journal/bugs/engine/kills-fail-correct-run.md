@@ -27,3 +27,4 @@ If a supervisor restarts the nodes, a task that causes SIGKILL is retried withou
 
 **Fourth fix.** The task is now [probed in a child process](../../suspect-calls.md#probes) after the delay, which removes both costs above. A correct task is still blamed if three nodes were lost in it and stay away,
 or two and it cannot run in a child. The tests are `CorrectTaskIsNotBlamedForNodesThatStayAbsent` and those of `test_call_probes.py`.
+`CorrectTaskIsNotBlamedForThreeNodesThatStayAbsent` is the expected failure. A task whose kill also takes the parent of its probe now ends 5 nodes instead of 4.

@@ -16,7 +16,7 @@ patch of each failed thief, and a move can overtake the log. A former owner's re
 finished first. The tests have the bound of 2 nodes again. Of 80 simulated seeds under the default policy, none lost more.
 
 **What remains.** With `--policy shuffle`, which moves every patch in every step, 3 of 60 seeds lost 3 or 4 nodes, instead of 6 to 15. They were not traced. A thief that fails after
-the patch has moved on, or after its forwarded task was cancelled, is not counted.
+the patch has moved on, or after its forwarded task was cancelled, is not counted. `TaskThatEndsOnlyItsThievesEndsTwoNodesInEveryOrderOfMoves` is the expected failure.
 
 **Every borrowed task fatal.** 14 to 16 of 16 nodes end before the first commit, in 4 seeds. Only a trial loan of each kernel, which all owners await, could bound that. It would delay the
 balancing of every run, and needs one node of the cluster to be chosen for each kernel, since the first node may have no such task. It also would not bound a kernel that becomes fatal in a later
