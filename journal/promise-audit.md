@@ -517,4 +517,6 @@ moved blocks, messages that are received late or never, lagged reductions, ids t
 | Drained nodes exited, twice. | The checker expected one drain at a time. |
 | Under ThreadSanitizer, the copy for `--audit-fraction` reads a `writes_disjoint` range while a sibling task writes it. | Not changed. The audited task does not use those bytes. |
 
+On `573c787c`, which has the whole fix and most others of that day, 19 more histories and 446 more simulations of random programs passed.
+
 Not covered: separate machines, more than 24 real nodes and thus mirrors, the loss of unsynced writes, and the memory bound.
