@@ -527,7 +527,9 @@ report_disk() {
 # so those are asked again, in 32 groups. Slurm limits the number of steps in a job.
 query_disks() {
   local reports missing_hosts index group_size
-  reports=$(run_on_hosts probe "$1" --time=2 bash -c "$(format_call report_disk)") || true
+  # A task prolog may print further lines, and SLURM_LABELIO puts the rank before each.
+  reports=$(run_on_hosts probe "$1" --time=2 bash -c "$(format_call report_disk)" |
+    grep --only-matching --extended-regexp '[^ ]+ [a-z]+ [0-9]+ (un)?archived$') || true
   if [[ -n $reports ]]; then echo "$reports"; fi
   [[ $1 == *$'\n'* ]] || return 0
   mapfile -t missing_hosts < <(subtract_hosts "$1" "$(list_reporting_hosts "$reports")")

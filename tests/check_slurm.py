@@ -854,3 +854,17 @@ def test_kept_step_that_the_archive_lacks_is_archived_before_the_requeue(slurm: 
     (tmp_path / "removed").touch()
     wait_until(lambda: slurm.get_job_state(job_id) == "PENDING", "the job is requeued")
     assert manifest.exists()
+
+
+@pytest.mark.parametrize("variable", ["SLURM_LABELIO", "SLURM_TASK_PROLOG"])
+def test_other_output_of_srun_is_no_disk_report(four_hosts: SlurmCluster, tmp_path: Path, variable: str) -> None:
+    prolog = tmp_path / "prolog"
+    prolog.write_text('#!/bin/sh\necho "print Task of 999999 has finished its prolog"\n')
+    prolog.chmod(0o755)
+    four_hosts.environment[variable] = "1" if variable == "SLURM_LABELIO" else str(prolog)
+    campaign = WatchedCampaign(four_hosts, tmp_path, "--nodes=4")
+    for host_index in range(4):
+        signal_node(list_node_pids(four_hosts, host_index)[0], signal.SIGKILL)
+    campaign.wait_for_restart(1, ["h0-0", "h1-0", "h2-0", "h3-0"])
+    assert "whose disks have step 999999" not in campaign.read_log()
+    campaign.stop_and_check_archive()
