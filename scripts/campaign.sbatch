@@ -250,9 +250,10 @@ answer_idle_queries() {
 
 # A monitor that always ignored SIGTERM would delay the end of the job by Slurm's KillWait.
 exit_if_job_ends() {
-  local state
+  local state pid
   state=$(get_job_state) && [[ $state != RUNNING ]] || return 0
-  if [[ -n ${responder_pid:-} ]]; then kill -KILL "$responder_pid"; fi
+  # A child that has started after Slurm's SIGTERM would keep the output of this step open, and with it the job.
+  for pid in $(jobs -p); do kill -KILL "$pid"; done 2>/dev/null
   # Slurm starts no further step, so the script can no longer restart the nodes to archive their disks. A node that is
   # still starting may exit without having done so.
   while has_live_node; do sleep 0.5; done
@@ -276,7 +277,6 @@ monitor_host() {
   # A stop signal for the nodes reaches all steps of the job.
   trap '' USR1 INT TERM
   answer_idle_queries &
-  responder_pid=$!
   trap 'is_interrupted=1; exit_if_job_ends' TERM
   touch "$control_directory/monitors/$SLURMD_NODENAME"
   while true; do

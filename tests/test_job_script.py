@@ -1,7 +1,9 @@
-"""How the job script tells live nodes from hung ones. check_slurm.py runs the whole script."""
+"""Functions of the job script's monitors. check_slurm.py runs the whole script."""
 
+import contextlib
 import os
 import re
+import signal
 import subprocess
 from pathlib import Path
 
@@ -11,10 +13,14 @@ from test_reported_state import NodeProcesses
 HANG_TIMEOUT_S = 300
 
 
+def extract_functions(*names: str) -> str:
+    script = (REPOSITORY / "scripts" / "campaign.sbatch").read_text()
+    return "".join(re.findall(rf"^(?:{'|'.join(names)})\(\) {{\n.*?^}}\n", script, re.MULTILINE | re.DOTALL))
+
+
 def has_live_node(data_directory: Path, elapsed_time_s: int) -> bool:
     """The result of the script's second check, after its clock has advanced by `elapsed_time_s`."""
-    script = (REPOSITORY / "scripts" / "campaign.sbatch").read_text()
-    functions = "".join(re.findall(r"^(?:is_node_hung|has_live_node)\(\) {\n.*?^}\n", script, re.MULTILINE | re.DOTALL))
+    functions = extract_functions("is_node_hung", "has_live_node")
     commands = (f"set -euo pipefail\n{functions}has_live_node\nsleep 0.5\nSECONDS=$((SECONDS + {elapsed_time_s}))\n"
                 "if has_live_node; then echo live; fi")
     return subprocess.check_output(["bash", "-c", commands], env={**os.environ, "data_directory": str(data_directory)},
@@ -34,3 +40,22 @@ def test_node_with_a_blocked_main_thread_is_hung(processes: ProcessGroup, data_d
     wait_until(lambda: len(os.listdir(directory)) > 1, "the second node has started")
     wait_until(lambda: not has_live_node(directory, HANG_TIMEOUT_S), "the node that opens the FIFO counts as hung")
     assert has_live_node(directory, 60)
+
+
+def test_monitor_leaves_no_child_that_holds_its_output(tmp_path: Path) -> None:
+    """The child has missed the SIGTERM. Slurm would keep the job COMPLETING until the output is closed."""
+    (tmp_path / "monitors").mkdir()
+    commands = (extract_functions("exit_if_job_ends", "run_backup_monitor")
+                + "get_job_state() { echo COMPLETING; }; has_live_node() { false; }\n"
+                + "archive_remaining_commits() { :; }\n"
+                + 'sleep() { echo started; exec sleep "$@"; }; run_backup_monitor row')
+    with subprocess.Popen(["bash", "-c", commands], env={**os.environ, "control_directory": str(tmp_path)},
+                          stdout=subprocess.PIPE, start_new_session=True) as monitor:
+        try:
+            assert monitor.stdout.readline() == b"started\n"
+            monitor.terminate()
+            monitor.communicate(timeout=TIMEOUT_S)
+            assert monitor.returncode == 0
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(monitor.pid, signal.SIGKILL)
