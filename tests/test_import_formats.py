@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 
 from cluster_harness import run_program
-from test_import import DENSITY_ONLY, PROGRAM, format_overrides, get_import_error, write_density
+from test_import import (DENSITY_ONLY, PLOTFILE, PROGRAM, extract_sample, format_overrides, get_import_error,
+                         write_density)
 
 DENSITY = 1 + np.arange(256.0).reshape(16, 16)  # Indexed [x, y].
 CENTERS = (np.arange(16) + 0.5) / 16
@@ -303,3 +304,56 @@ def test_initializer_sees_the_imported_time(path):
     with h5py.File(path, "w") as file:
         file["time"] = 5.0
     assert_density(path, np.full((16, 16), 6.0), import__variables__density='""', fill=1, time_factor=1)
+
+
+def test_selection_chooses_the_components(path):
+    command = write_momentum(path, ("y", "x"), ("y", "x"), component_count=3)
+    with netCDF4.Dataset(path, "a") as dataset:
+        dataset["momentum"][:] = [DENSITY.T + component for component in range(3)]
+    for first in (0, 1):
+        selected = run_program(*command, f"--set=import.selection=momentum_component={first}:{first + 2}")
+        named = run_program(*command, f"--set=import.variables.momentum=momentum_{first}, momentum_{first + 1}")
+        assert selected.stdout == named.stdout
+
+
+def write_staggered_velocities(path, face_count, has_cell_variable=False, face_coordinates=None):
+    """The dimensions n and n1 count the cells and the faces along either axis. Returns the overrides for u and v."""
+    with netCDF4.Dataset(path, "w") as dataset:
+        dataset.createDimension("n", 16)
+        dataset.createDimension("n1", face_count)
+        for name, dimensions in {"u": ("n", "n1"), "v": ("n1", "n")}.items():
+            dataset.createVariable(name, "f8", dimensions)[:16, :16] = DENSITY.T
+        if has_cell_variable:
+            dataset.createVariable("pressure", "f8", ("n", "n"))
+        if face_coordinates is not None:
+            dataset.createVariable("n", "f8", ("n",))[:] = CENTERS
+            dataset.createVariable("n1", "f8", ("n1",))[:] = face_coordinates
+    return {"import.path": path, "import.variables.density": "v", "import.variables.momentum": "u, v",
+            "import.selection": "n1=:16"}
+
+
+@pytest.mark.parametrize("layout", [
+    {"face_count": 17},
+    {"face_count": 17, "face_coordinates": np.linspace(0, 1, 17)},
+    {"face_count": 16, "has_cell_variable": True},
+])
+def test_staggered_dimensions_may_serve_both_axes(path, layout):
+    assert_density(path, **write_staggered_velocities(path, **layout))
+
+
+@pytest.mark.parametrize("layout", [
+    {"face_count": 17, "face_coordinates": np.linspace(0, 2 * np.pi, 17)},
+    {"face_count": 20},
+    {"face_count": 20, "has_cell_variable": True},
+])
+def test_transposed_variable_with_a_selection_is_refused(path, layout):
+    overrides = format_overrides(write_staggered_velocities(path, **layout))
+    assert "would be axis" in run_program(PROGRAM, "reference", *overrides, expected_code=1).stderr
+
+
+def test_plotfile_whose_time_is_nan_is_refused(tmp_path):
+    header = extract_sample(tmp_path, "amrex_2d") / "Header"
+    header.write_text(header.read_text().replace("\n2.5\n", "\nnan\n", 1))
+    overrides = format_overrides({**PLOTFILE, "import.path": header.parent})
+    assert "the variable 'time' is NaN" in run_program(PROGRAM, "reference", *overrides, expected_code=1).stderr
+    run_program(PROGRAM, "reference", *overrides, '--set=import.variables.time=""')

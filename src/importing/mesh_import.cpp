@@ -7,6 +7,7 @@
 #include <atomic>
 #include <bit>
 #include <chrono>
+#include <cmath>
 #include <mutex>
 
 #include "base/check.h"
@@ -267,7 +268,9 @@ class MatchedFile {
       const auto entry = variables.find(name);
       const bool is_named = entry != variables.end();
       if (is_named ? entry->second.empty() : name != "time") continue;
-      if (const std::optional<double> value = file_->read_scalar(is_named ? entry->second : name)) {
+      const std::string& variable = is_named ? entry->second : name;
+      if (const std::optional<double> value = file_->read_scalar(variable)) {
+        if (std::isnan(*value)) throw_error("the variable '{}' is NaN, which stands for missing data", variable);
         scalars_.emplace_back(index, *value);
       } else if (is_named) {
         throw_error("for the scalar '{}', it has no variable '{}'", name, entry->second);

@@ -51,6 +51,12 @@ std::string format_first_names(const Names& names) {
                      count < std::ssize(names) ? fmt::format(" and {} more", std::ssize(names) - count) : "");
 }
 
+/// One dimension may serve several axes of equal length.
+bool repeats_dimension(const StoredVariable& variable, const std::string& name) {
+  const auto has_name = [&](const StoredDimension& dimension) { return has_dimension_name(dimension, name); };
+  return std::ranges::count_if(variable.dimensions, has_name) > 1;
+}
+
 class NetcdfArrays final : public ArrayFile {
  public:
   NetcdfArrays(const std::filesystem::path& path, const ImportedDomain& domain, const std::string& selection)
@@ -98,7 +104,6 @@ class NetcdfArrays final : public ArrayFile {
     check_equal_indices(array.selection);
     double value = 0;
     read_decoded_values(array, array.selection.start, shape, {&value, 1});
-    if (std::isnan(value)) throw_error("the variable '{}' is NaN, which stands for missing data", name);
     return value;
   }
 
@@ -155,7 +160,8 @@ class NetcdfArrays final : public ArrayFile {
     return std::nullopt;
   }
 
-  /// Nothing unless the variable exists, and has that dimension. Throws Error if its length is not `component_count`.
+  /// Nothing unless the variable exists, and has that dimension. With `component_count`, `component` counts from the
+  /// first selected index, and Error is thrown unless that many are selected.
   [[nodiscard]] std::optional<int> open_component(const NetcdfFieldNames& names, int component,
                                                   std::optional<std::size_t> component_count = {}) {
     std::optional<StoredVariable> variable = file_->find_variable(names.variable);
@@ -164,8 +170,15 @@ class NetcdfArrays final : public ArrayFile {
       const auto dimension = std::ranges::find_if(
           variable->dimensions, [&](const StoredDimension& candidate) { return has_dimension_name(candidate, name); });
       if (dimension == variable->dimensions.end()) continue;
-      if (component_count && dimension->length != *component_count)
-        throw_error("'{}' has {} components, expected {}", variable->path, dimension->length, *component_count);
+      if (component_count) {
+        const SelectedArray selected = select_indices(*file_, *variable, selections_);
+        const std::size_t index = dimension - variable->dimensions.begin();
+        if (selected.shape[index] != *component_count) {
+          throw_error("'{}' has {} components, expected {}. Give their range as {}=FIRST:END in import.selection",
+                      variable->path, selected.shape[index], *component_count, name);
+        }
+        component += static_cast<int>(selected.start[index]);
+      }
       dimension->coordinate_path.clear();  // Each component has another index.
       IndexSelections selections = selections_;
       selections[name] = {.first = component, .is_range = false};
@@ -246,12 +259,14 @@ class NetcdfArrays final : public ArrayFile {
     const std::vector<StoredDimension>& dimensions = array.variable.dimensions;
     for (int axis = 0; axis < 3; ++axis) {
       if (!array.axis_dimensions[axis]) continue;
-      for (const std::string& name : dimensions[*array.axis_dimensions[axis]].names) {
-        // One dimension may serve several axes of equal length.
-        if (std::ranges::count_if(dimensions, [&](const auto& other) { return has_dimension_name(other, name); }) > 1)
-          continue;
+      const StoredDimension& dimension = dimensions[*array.axis_dimensions[axis]];
+      const auto is_staggered_axis = [&](const std::optional<std::size_t>& index) {
+        return index && index != array.axis_dimensions[axis] && are_staggered(dimension, dimensions[*index]);
+      };
+      for (const std::string& name : dimension.names) {
+        if (repeats_dimension(array.variable, name)) continue;
         const AxisUse& first_use = axis_uses_.try_emplace(name, AxisUse{array.variable.path, axis}).first->second;
-        if (first_use.axis == axis) continue;
+        if (first_use.axis == axis || std::ranges::any_of(array.axis_dimensions, is_staggered_axis)) continue;
         throw_error(
             "the dimension '{}' would be axis {} of '{}', but axis {} of '{}'. Transpose one of them in the file, or "
             "name the dimensions x, y and z",
@@ -260,14 +275,40 @@ class NetcdfArrays final : public ArrayFile {
     }
   }
 
+  /// True if the two count the cells and the faces along any axis of a square mesh, as in u(n, n1) and v(n1, n).
+  [[nodiscard]] bool are_staggered(const StoredDimension& first, const StoredDimension& second) const {
+    const auto& [cells, faces] =
+        std::minmax(first, second, [](const auto& left, const auto& right) { return left.length < right.length; });
+    if (faces.length == cells.length) return is_repeated_in_any_variable(cells) || is_repeated_in_any_variable(faces);
+    if (faces.length != cells.length + 1) return false;
+    const std::vector<double> centers = read_coordinates(cells);
+    const std::vector<double> edges = read_coordinates(faces);
+    if (centers.size() != cells.length || edges.size() != faces.length) return true;
+    for (std::size_t index = 0; index < centers.size(); ++index) {
+      if (centers[index] < edges[index] || centers[index] > edges[index + 1]) return false;
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool is_repeated_in_any_variable(const StoredDimension& dimension) const {
+    return std::ranges::any_of(file_->list_variable_paths(), [&](const std::string& path) {
+      const StoredVariable variable = file_->find_variable(path).value_or(StoredVariable{});
+      return std::ranges::any_of(dimension.names, [&](const auto& name) { return repeats_dimension(variable, name); });
+    });
+  }
+
   [[nodiscard]] bool has_descending_coordinate(const StoredDimension& dimension) const {
+    const std::vector<double> values = read_coordinates(dimension);
+    return !values.empty() && values.front() > values.back() && std::ranges::is_sorted(values, std::greater());
+  }
+
+  /// Omits missing values. Empty if the dimension has no numeric coordinate variable.
+  [[nodiscard]] std::vector<double> read_coordinates(const StoredDimension& dimension) const {
     const std::optional<StoredVariable> variable = file_->find_variable(dimension.coordinate_path);
-    // Labels have no direction.
-    if (!variable || !variable->type || !variable->storage_error.empty() || variable->dimensions.size() != 1)
-      return false;
+    if (!variable || !variable->type || !variable->storage_error.empty() || variable->dimensions.size() != 1) return {};
     // A variable of the dimension's name that has another dimension is no coordinate.
     const StoredDimension& own_dimension = variable->dimensions.front();
-    if (!own_dimension.names.empty() && own_dimension.coordinate_path != dimension.coordinate_path) return false;
+    if (!own_dimension.names.empty() && own_dimension.coordinate_path != dimension.coordinate_path) return {};
     // The range of a coordinate is often given in another form, and does not change its direction.
     StoredVariable unbounded = *variable;
     std::erase_if(unbounded.attributes, [](const auto& entry) {
@@ -281,7 +322,7 @@ class NetcdfArrays final : public ArrayFile {
       if (const std::optional<double> value = decoder.decode_value(stored_value); value && !std::isnan(*value))
         values.push_back(*value);
     }
-    return !values.empty() && values.front() > values.back() && std::ranges::is_sorted(values, std::greater());
+    return values;
   }
 
   void read_decoded_values(const DecodedArray& array, std::span<const std::size_t> start,

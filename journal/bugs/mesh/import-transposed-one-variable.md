@@ -9,10 +9,16 @@ only the first has the names x and y. `assign_axes` looked at each variable alon
 `NetcdfArrays::check_equal_axes` now refuses a dimension name that would be two axes. Transposing by name was rejected: nothing
 tells which variable has the intended order. A variable such as `a(n, n)` is exempt.
 
-**Cost.** A square staggered file with `u(n, n1)` and `v(n1, n)` is refused too, since it cannot be told from a transposed one. Its
-dimensions need one name per axis.
+**Regression.** A second tester found that this refused valid staggered files with `u(n, n1)`, `v(n1, n)` and the selection `n1=:-1`.
+`are_staggered` now exempts two dimensions whose lengths differ by one, unless their coordinates do not alternate. With equal lengths it
+needs a variable such as `p(n, n)`, which shows that `n` is no single axis.
+
+**Cost.** A periodic staggered file with only `u(n, n1)` and `v(n1, n)` of equal lengths is refused, since it cannot be told from a transposed
+one. Conversely, a transposed variable passes if its dimensions differ in length by one, have no coordinates, and are selected to a square.
 
 **Components.** `momentum(momentum_component, y, x)` with 3 components filled a field of 2 without an error. The default match now
-compares the counts. `import.variables` can still name single components.
+compares the counts. At first it ignored a range such as `momentum_component=0:2` in `import.selection`, and refused that too. Before,
+`1:3` had silently given the components 0 and 1. The range now applies.
 
-**Tests.** `test_a_dimension_is_one_axis_in_all_variables` and `test_variable_with_more_components_than_its_field_is_refused`.
+**Tests.** `test_a_dimension_is_one_axis_in_all_variables`, `test_variable_with_more_components_than_its_field_is_refused`,
+`test_staggered_dimensions_may_serve_both_axes`, `test_transposed_variable_with_a_selection_is_refused` and `test_selection_chooses_the_components`.
