@@ -30,7 +30,11 @@ Simulation<2> create_simulation(nudge::Parameters& input) {
                                                          .corner_ghosts = input.get_boolean("corner_ghosts", false),
                                                          .component_count = input.get_integer("component_count", 1)});
   const Scalar time = simulation.add_scalar("time");
-  const Reduction mass = simulation.add_reduction("mass", nudge::Sum{}, {.lag = 4});
+  const int mass_size = input.get_integer("mass_size", 1);
+  const Reduction mass =
+      input.get_boolean("is_mass_a_minimum", false)
+          ? simulation.add_reduction("mass", nudge::Min{}, {.size = mass_size, .lag = 4, .cell_size_exponent = 0})
+          : simulation.add_reduction("mass", nudge::Sum{}, {.size = mass_size, .lag = 4});
   const double rate = input.get_number("rate", 0.25);
   // An input that the run's identity lacks.
   const char* hidden_source = std::getenv("CHANGING_APPLICATION_SOURCE");

@@ -31,6 +31,21 @@ void check_same_mesh(const Configuration& former, const Configuration& current) 
   }
 }
 
+/// A lagged reduction awaits the results of the source. An older source does not record its operators.
+void check_same_operators(const Program& program, const Configuration& former, const Configuration& current) {
+  const StoredIndices former_indices = find_stored_indices(former, "amr.reduction.");
+  for (std::size_t index = 0; index < program.reductions.size(); ++index) {
+    const ReductionSpec& spec = program.reductions[index];
+    if (spec.lag == 0 || !former_indices.contains(spec.name)) continue;
+    const auto former_entry = former.find(fmt::format("amr.reduction.{}.operator", former_indices.at(spec.name)));
+    const std::string name = get_entry(current, fmt::format("amr.reduction.{}.operator", index));
+    if (former_entry == former.end() || former_entry->second == name) continue;
+    throw Error(fmt::format(
+        "the operator of the lagged reduction '{}' is {} there and {} here. Rename it to start at its initial_value",
+        spec.name, former_entry->second, name));
+  }
+}
+
 /// Early versions stored gather trees without naming their blocks: a regrid count, a tree count, and patch ids.
 bool has_form_of_gather_tree(ConstBytes bytes) {
   constexpr std::uint64_t kMaxTreeCount = 64;
@@ -138,6 +153,7 @@ class PatchConverter {
 Continuation SimulationBase::plan_continuation(const Configuration& former_configuration) const {
   const Configuration configuration = get_configuration();
   check_same_mesh(former_configuration, configuration);
+  check_same_operators(*program_, former_configuration, configuration);
   const auto convert_reductions = [program = program_,
                                    indices = find_stored_indices(former_configuration, "amr.reduction."),
                                    scalar_indices = find_stored_indices(former_configuration, "amr.scalar.")](
@@ -149,7 +165,9 @@ Continuation SimulationBase::plan_continuation(const Configuration& former_confi
       const auto result = indices.contains(spec.name) ? former.find(indices.at(spec.name)) : former.end();
       // An empty result stands for the initial_value.
       if (spec.lag > 0) reductions[index] = {};
-      if (result != former.end()) reductions[index] = result->second;
+      if (result == former.end()) continue;
+      reductions[index] = result->second;
+      if (std::ssize(result->second) > spec.size) reductions[index].resize(spec.size);
     }
     if (!former.contains(kScalarRound)) return reductions;
     for (const ScalarSpec& scalar : program->scalars) {

@@ -176,6 +176,9 @@ std::map<std::string, std::string> SimulationBase::get_configuration() const {
     const ReductionSpec& spec = program.reductions[index];
     const bool is_stored = spec.lifetime == Lifetime::kPersistent && !spec.contributors.empty();
     configuration[fmt::format("amr.reduction.{}.name", index)] = spec.name;
+    configuration[fmt::format("amr.reduction.{}.operator", index)] = spec.op == ReductionOperator::kSum   ? "sum"
+                                                                     : spec.op == ReductionOperator::kMin ? "min"
+                                                                                                          : "max";
     configuration[fmt::format("amr.reduction.{}.stored_size", index)] = fmt::to_string(is_stored ? spec.size : 0);
   }
   for (const auto& [name, block] : program.cache_blocks)
