@@ -1,5 +1,5 @@
 /* A C program that passes one integer as an enumeration. The environment variables ENUM_ARGUMENT and ENUM_VALUE select
- * the argument and its value; all other enumerations are 0. */
+ * the argument and its value; all other enumerations are 0. The value 1 makes a string argument null. */
 #include <nudge/nudge.h>
 #include <stdlib.h>
 #include <string.h>
@@ -7,6 +7,8 @@
 static int get_value(const char* argument) {
   return strcmp(getenv("ENUM_ARGUMENT"), argument) == 0 ? atoi(getenv("ENUM_VALUE")) : 0;
 }
+
+static const char* get_string(const char* argument) { return get_value(argument) ? NULL : "text"; }
 
 static void initialize_patch(void* user_data, uint64_t id, nudge_patch* patch) {
   nudge_resize_patch_block(patch, 0, 8, get_value("resize_patch_block"));
@@ -28,6 +30,10 @@ static void finish_stage(void* user_data, const nudge_stage* stage, nudge_outcom
 }
 
 static void create_application(const nudge_options* options, nudge_setup* setup, nudge_application* application) {
+  if (get_value("error_message")) nudge_raise_error(NULL);
+  nudge_add_configuration(setup, get_string("configuration_name"), get_string("configuration_value"));
+  nudge_set_kernel_name(setup, 0, get_string("kernel_name"));
+  nudge_find_override(options, get_string("override_key"));
   application->step_count = 2;
   application->initial_patch_count = 3;
   application->initialize_patch = initialize_patch;

@@ -13,6 +13,11 @@ struct nudge_setup {  // NOLINT(readability-identifier-naming)
 namespace nudge::c_api {
 namespace {
 
+const char* check_string(const char* text, const char* description) {
+  if (text == nullptr) throw Error(fmt::format("{} is null, expected a string", description));
+  return text;
+}
+
 nudge_stage convert_stage(const StageInfo& stage) {
   return {stage.patch.value, stage.step.value, stage.stage_index, to_input(stage.descriptor)};
 }
@@ -84,17 +89,21 @@ int nudge_run_main(int argc, char** argv, nudge_application_factory create_appli
   });
 }
 
-void nudge_raise_error(const char* message) { throw nudge::Error(message); }
+void nudge_raise_error(const char* message) {
+  throw nudge::Error(nudge::c_api::check_string(message, "the message of nudge_raise_error"));
+}
 
 void nudge_add_configuration(nudge_setup* setup, const char* name, const char* value) {
-  setup->configuration[name] = value;
+  setup->configuration[nudge::c_api::check_string(name, "the name of nudge_add_configuration")] =
+      nudge::c_api::check_string(value, "the value of nudge_add_configuration");
 }
 
 void nudge_set_kernel_name(nudge_setup* setup, uint32_t kernel, const char* name) {
-  setup->kernel_names[kernel] = name;
+  setup->kernel_names[kernel] = nudge::c_api::check_string(name, "the name of nudge_set_kernel_name");
 }
 
 const char* nudge_find_override(const nudge_options* options, const char* key) {
-  const std::string* value = nudge::find_input_override(options->workload_path, key);
+  const std::string* value = nudge::find_input_override(
+      options->workload_path, nudge::c_api::check_string(key, "the key of nudge_find_override"));
   return value == nullptr ? nullptr : value->c_str();
 }
