@@ -51,3 +51,19 @@ def test_application_output_continues_in_a_new_file_after_each_snapshot(processe
     run_program(*command, "--steps", step_count + 10)
     assert sorted(directory.glob("*/stderr*")) == sorted(log_paths)
     assert [path.read_bytes() for path in snapshot_paths] == snapshots
+
+
+def test_failed_run_shows_the_output_from_before_a_snapshot(processes, tmp_path):
+    directory = tmp_path / "cluster"
+    run = processes.start_process(BINARY_DIRECTORY / "verbose_application", "run", "--nodes", 3, "--data-dir",
+                                  directory, "--keep-last", 1, "--steps", 10 ** 9,
+                                  f"--set=failure_trigger={tmp_path / 'trigger'}")
+    run.wait_for_lines(3)
+    log_paths = list(directory.glob("*/stderr.log"))
+    for path in log_paths:
+        (tmp_path / f"{path.parent.name}.snapshot").hardlink_to(path)
+    wait_until(lambda: all(path.with_name("stderr.0.log").exists() and path.exists() for path in log_paths),
+               "the nodes have new files")
+    (tmp_path / "trigger").touch()
+    run.wait_for_exit(1)
+    assert "\n  waiting for the trigger\n" in run.read_stderr().partition("last output in")[2]

@@ -1,5 +1,7 @@
 // A mesh program that prints to stdout. Its input selects the texts that the tests need.
 #include <cstdio>
+#include <filesystem>
+#include <stdexcept>
 
 #include "nudge/mesh.h"
 
@@ -11,7 +13,15 @@ int main(int argc, char** argv) {
     const auto field = simulation.add_field("u");
     simulation.set_initializer([](nudge::mesh::Region&) { std::puts("initialized a patch"); });
     const bool prints_steps = input.get_boolean("prints_steps", false);
+    const bool throws_with_locked_stdout = input.get_boolean("throws_with_locked_stdout", false);
+    const std::string failure_trigger = input.get_string("failure_trigger", "");
+    if (!failure_trigger.empty()) std::fputs("waiting for the trigger\n", stderr);
     const auto fill_field = [=, fails = input.get_boolean("fails", false)](nudge::mesh::Region& region) {
+      if (throws_with_locked_stdout) {
+        flockfile(stdout);
+        throw std::out_of_range("the table has no row 7");
+      }
+      if (!failure_trigger.empty() && std::filesystem::exists(failure_trigger)) throw nudge::Error("triggered");
       if (fails) throw nudge::Error("relative error: 0.003");
       if (prints_steps) {
         const nudge::mesh::Index position = region.get_geometry().position;

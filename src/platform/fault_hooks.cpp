@@ -11,11 +11,11 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <exception>
 #include <string_view>
 #include <typeinfo>
 #include <utility>
 
-#include "nudge/types.h"
 #include "platform/thread_executor.h"
 
 namespace nudge {
@@ -81,6 +81,11 @@ void handle_fault_signal(int signal_number, siginfo_t* info, void* /*context*/) 
   return EXIT_FAILURE;
 }
 
+/// Empty unless a handler for std::exception would catch the thrown `object`.
+const char* get_exception_message(void* object, const std::type_info* type) {
+  return typeid(std::exception).__do_catch(type, &object, 1) ? static_cast<const std::exception*>(object)->what() : "";
+}
+
 [[noreturn]] void call_library_exit(const char* function_name, int status) {
   reinterpret_cast<void (*)(int)>(dlsym(RTLD_NEXT, function_name))(status);
   std::abort();
@@ -143,8 +148,7 @@ extern "C" [[gnu::weak]] void __cxa_throw(void* object, std::type_info* type, vo
     nudge::thrown_fault.kind = *type == typeid(std::bad_alloc) ? Kind::kOutOfMemory : Kind::kException;
     nudge::thrown_fault.backtrace.capture_frames();
     auto& message = nudge::thrown_fault.error_message;
-    std::snprintf(message.data(), message.size(), "%s",
-                  *type == typeid(nudge::Error) ? static_cast<const nudge::Error*>(object)->what() : "");
+    std::snprintf(message.data(), message.size(), "%s", nudge::get_exception_message(object, type));
   }
   static const auto library_throw = reinterpret_cast<decltype(&__cxa_throw)>(dlsym(RTLD_NEXT, "__cxa_throw"));
   library_throw(object, type, destructor);

@@ -58,12 +58,18 @@ std::string read_first_line(const std::filesystem::path& path) {
 /// Prints what the application wrote before the report that starts with `report_line`.
 void print_last_node_output(const std::filesystem::path& node_directory, const std::string& report_line) {
   const std::string status_prefix = node_directory.filename().string() + ": ";
-  std::ifstream stream(node_directory / kStderrFileName);
   std::deque<std::string> lines;
-  for (std::string line; std::getline(stream, line) && !line.ends_with(report_line);) {
-    if (!line.starts_with(status_prefix) && !line.starts_with(kWarningPrefix)) lines.push_back(line);
-    if (lines.size() > kShownOutputLineCount) lines.pop_front();
-  }
+  const auto read_until_report = [&](std::ifstream stream) {
+    for (std::string line; std::getline(stream, line) && !line.ends_with(report_line);) {
+      if (!line.starts_with(status_prefix) && !line.starts_with(kWarningPrefix)) lines.push_back(line);
+      if (lines.size() > kShownOutputLineCount) lines.pop_front();
+    }
+    return stream.good();
+  };
+  bool has_report = false;
+  for (int index = 0; !has_report && std::filesystem::exists(get_rotated_stderr_path(node_directory, index)); ++index)
+    has_report = read_until_report(std::ifstream(get_rotated_stderr_path(node_directory, index)));
+  if (!has_report) read_until_report(std::ifstream(node_directory / kStderrFileName));
   if (lines.empty()) return;
   print_to_stderr("last output in {}:\n  {}\n", (node_directory / kStderrFileName).string(), fmt::join(lines, "\n  "));
 }

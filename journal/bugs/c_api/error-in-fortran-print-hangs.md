@@ -14,4 +14,7 @@ rejected: it needs the statement's private state, so the calls of libgfortran wo
 **Cost.** If stdout is a regular file, the lines that are still in the locked unit's buffer are lost, as after a crash
 inside a `print`. `GFORTRAN_UNBUFFERED_PRECONNECTED=y` keeps them.
 
-**Test.** `test_error_in_a_print_statement_ends_the_simulation`.
+**Regression.** A second tester found that this exit printed only the text of a `nudge::Error`. That of a `std::out_of_range` was lost if
+the flush took over 1 s. The hook of `__cxa_throw` now copies the text of any `std::exception`.
+
+**Tests.** `test_error_in_a_print_statement_ends_the_simulation` and `test_standard_exception_keeps_its_message`.

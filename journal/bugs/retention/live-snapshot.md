@@ -13,6 +13,9 @@ the link count before each log message and every 0.25 s. If it exceeds 1, `Stder
 new one. No line is lost, since the former file stays. The snapshot can still gain the output of those 0.25 s, and that of processes which the
 application has started. A pipe through `run` was rejected without a trial: a suspended `run` would block the nodes' output.
 
+**Regression.** A second tester found that a failed `run` then showed no "last output" from before the snapshot, because it read only the new
+file. It now reads the rotated ones first: `test_failed_run_shows_the_output_from_before_a_snapshot`.
+
 **Failed attempt.** Before each log message, the node copied a linked `stderr.log` and pointed descriptors 1 and 2 at the copy. The test passed,
 but with a thread that printed a line per millisecond, the snapshot still grew by 35 to 38 kB in 5 s. The live files of 3 nodes also lost
 1, 5 and 0 lines that were written during the copy. Losing output is worse than a longer text file in a snapshot, so the change was discarded.
