@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -9,6 +10,7 @@ from cluster_harness import NUDGE, SMALL_WORKLOAD, TIMEOUT_S, LocalCluster, comp
 import nudge
 
 STEP_COUNT = 12
+OUTAGE_S = 5
 
 
 @pytest.mark.parametrize("uses_addresses", [False, True])
@@ -64,10 +66,7 @@ def test_python_consumer_reads_its_steps_from_the_archive_after_a_stop(processes
         list(client.read_patches(last_step + 1))
 
 
-def test_watch_ends_after_a_stop_at_the_step_at_which_it_has_connected(processes, tmp_path):
-    cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", 100000,
-                           "--archive", tmp_path / "archive", "--cost-scale", 300)
-    cluster.run.wait_for_lines(1)
+def check_slow_watch_ends_after_a_stop(cluster):
     argv = [NUDGE, "watch", *cluster.get_connect_arguments(), "--acknowledge", "--timeout", "5"]
     with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
                           bufsize=1) as watch:
@@ -79,3 +78,33 @@ def test_watch_ends_after_a_stop_at_the_step_at_which_it_has_connected(processes
             watch.kill()
     assert watch.returncode == 0, errors
     assert (first_line + output).splitlines() == lines
+
+
+def test_watch_ends_after_a_stop_at_the_step_at_which_it_has_connected(processes, tmp_path):
+    cluster = LocalCluster(processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--steps", 100000,
+                           "--archive", tmp_path / "archive", "--cost-scale", 300)
+    cluster.run.wait_for_lines(1)
+    check_slow_watch_ends_after_a_stop(cluster)
+
+
+def test_watch_ends_after_a_stop_before_the_first_commit_of_a_resume(processes, tmp_path):
+    arguments = [processes, tmp_path / "cluster", SMALL_WORKLOAD, 3, "--scale", 3, "--archive", tmp_path / "archive"]
+    LocalCluster(*arguments, "--steps", 2).run.wait_for_exit()
+    cluster = LocalCluster(*arguments, "--steps", 100000, "--cost-scale", 1000)
+    cluster.wait_for_status(state="running")
+    check_slow_watch_ends_after_a_stop(cluster)
+
+
+@pytest.mark.xfail(strict=False, raises=nudge.NudgeError, reason="only a watch waits for unreachable nodes")
+def test_python_consumer_reads_its_step_while_all_nodes_restart(start_cluster):
+    cluster = start_cluster(3)
+    _, addresses, _, secret_file = cluster.get_connect_arguments()
+    client = nudge.Client(addresses=addresses, secret_file=secret_file, program=NUDGE)
+    with contextlib.closing(client.watch_steps()) as steps, ThreadPoolExecutor() as executor:
+        step = next(steps).step
+        cluster.kill_nodes(0, 1, 2)
+        patches = executor.submit(lambda: list(client.read_patches(step)))
+        wait([patches], timeout=OUTAGE_S)
+        for index in range(3):
+            cluster.restart_node(index)
+        assert patches.result(TIMEOUT_S)

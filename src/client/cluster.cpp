@@ -147,7 +147,9 @@ bool Cluster::use_ended_archive(bool accepts_stop) {
   const std::optional<StoredCluster> stored = open_known_archive();
   if (!stored) return false;
   const RunStatus status = stored->get_status();
-  uses_archive_ = has_ended(status.state) && status.committed_step >= known_archive_.min_end_step &&
+  // While a resume has committed nothing, min_end_step is the step after its start.
+  const Step end_step = status.committed_step + (stored->has_ended_at_start_step() ? 1 : 0);
+  uses_archive_ = has_ended(status.state) && end_step >= known_archive_.min_end_step &&
                   (accepts_stop || status.committed_step >= stored->get_final_step());
   if (uses_archive_) location_.directories = {known_archive_.directory};
   return uses_archive_;

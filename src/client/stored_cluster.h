@@ -61,6 +61,8 @@ class StoredCluster {
   [[nodiscard]] Step get_final_step() const {
     return archive_end_ ? archive_end_->final_step : get_run().settings.final_step;
   }
+  /// True if the archive records the end of a resume that has committed nothing.
+  [[nodiscard]] bool has_ended_at_start_step() const { return archive_end_ && archive_end_->is_at_start_step; }
   /// Empty, or why the run may have later commits than these directories.
   [[nodiscard]] std::string describe_staleness() const;
 
@@ -113,6 +115,7 @@ class StoredCluster {
   struct ArchiveEnd {
     RunStatus status;
     Step final_step;
+    bool is_at_start_step = false;
   };
 
   struct ArchiveCandidate {

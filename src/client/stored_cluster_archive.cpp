@@ -59,8 +59,11 @@ StoredCluster::ArchiveEnd StoredCluster::read_archive_end(const RunIdentity& ide
                                                           const Variables& variables) const {
   const Step step = archived_steps_.back();
   const auto [outcome, origin] = read_outcome_file(*archive_, identity).value_or(OutcomeFile{});
-  if (outcome.committed_step == step)
-    return {{outcome.is_failed ? RunState::kFailed : RunState::kFinished, outcome.reason, step}, outcome.final_step};
+  if (outcome.committed_step == step) {
+    return {{outcome.is_failed ? RunState::kFailed : RunState::kFinished, outcome.reason, step},
+            outcome.final_step,
+            origin.start_step == step};
+  }
   // The newest manifest is then that of a former invocation.
   const bool has_later_start = outcome.committed_step == Step{} && origin.start_step >= step;
   const std::optional<Step> final_step = has_later_start ? outcome.final_step : find_archived_final_step(variables);

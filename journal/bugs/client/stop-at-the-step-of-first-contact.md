@@ -9,7 +9,9 @@ an end at that step may be that of the invocation before.
 
 **Fix.** That is possible only while the running invocation has committed nothing, which the totals of its status show.
 
-**Not covered.** A resume that is stopped before its first commit, under a watch that is busy until the nodes have exited, still ends with the
-timeout. The client cannot tell that end from the former one.
+**A resume without a commit.** A second tester showed the same timeout if a resume is stopped before its first commit. `run.outcome` has the
+step from which its invocation started, so the client now accepts an end at that step. Two such resumes in a row look alike: if all nodes of
+the second are killed before it replaces that file, the watch ends at the same step instead of waiting for a third.
 
-**Test.** `test_watch_ends_after_a_stop_at_the_step_at_which_it_has_connected`.
+**Tests.** `test_watch_ends_after_a_stop_at_the_step_at_which_it_has_connected` and
+`test_watch_ends_after_a_stop_before_the_first_commit_of_a_resume`.
