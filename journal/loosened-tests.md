@@ -90,3 +90,13 @@ Compared with 3cc6d3e4, in the same way.
 | `StopDuringThePauseBeforeItArchivesTheLastStep`, and the tests of `test_end_of_paused_run.py` | They must pass. The first also reads the step from the archive. | Stricter. |
 | `flat_tree_test.cpp`, and the mesh of `EarlyGuessesMatchTheReferenceUnderFaults` | The file was deleted and the mesh shrunk when the flat tree was reverted. | Right: neither existed at 3cc6d3e4. |
 | The simulated operator after the last step | If drains have left fewer nodes than `--nodes`, it acts a second time. | Nearly as strict: the later checks are the same. The second action could also repeat `recover`, which would hide a first one without effect, but only after a drain. |
+
+## The tests that changed with the fixes of imports and clients
+
+A model that had not changed them read each difference.
+
+| test | what had changed | verdict |
+|---|---|---|
+| `test_error_in_a_print_statement_ends_the_simulation` | It must pass, also with `reference`, and the program prints after its run. The timeout of 10 s became the usual one. | Stricter. The timeout only detects a deadlock. |
+| `test_live_run_leaves_the_text_logs_of_its_snapshot` | It must pass for `stderr.log`. | Stricter. |
+| `import_application.cpp`, `changing_application.cpp`, `verbose_application.cpp` | They have new input keys. | As strict: the defaults give the former behavior. |
