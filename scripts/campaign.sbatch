@@ -252,7 +252,6 @@ answer_idle_queries() {
 exit_if_job_ends() {
   local state pid
   state=$(get_job_state) && [[ $state != RUNNING ]] || return 0
-  # A child that has started after Slurm's SIGTERM would keep the output of this step open, and with it the job.
   for pid in $(jobs -p); do kill -KILL "$pid"; done 2>/dev/null
   # Slurm starts no further step, so the script can no longer restart the nodes to archive their disks. A node that is
   # still starting may exit without having done so.
@@ -274,6 +273,8 @@ archive_remaining_commits() {
 # of dead nodes when the job ends.
 monitor_host() {
   local hosts step own_step is_interrupted
+  # A child can miss the signal that kills this shell, and Slurm keeps the job until the step's output is closed.
+  exec &>/dev/null
   # A stop signal for the nodes reaches all steps of the job.
   trap '' USR1 INT TERM
   answer_idle_queries &
@@ -299,11 +300,13 @@ monitor_host() {
 
 # Only archives when the job ends. $1 is row or column: see start_backup_monitors.
 run_backup_monitor() {
+  # As in monitor_host.
+  exec &>/dev/null
   trap '' USR1 INT
   trap exit_if_job_ends TERM
   touch "$control_directory/monitors/$SLURMD_NODENAME.$1"
   while true; do
-    sleep 1000 &
+    sleep 10 &
     wait $!
   done
 }

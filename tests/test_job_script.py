@@ -7,6 +7,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from cluster_harness import REPOSITORY, TIMEOUT_S, ProcessGroup, wait_until
 from test_reported_state import NodeProcesses
 
@@ -42,20 +44,21 @@ def test_node_with_a_blocked_main_thread_is_hung(processes: ProcessGroup, data_d
     assert has_live_node(directory, 60)
 
 
-def test_monitor_leaves_no_child_that_holds_its_output(tmp_path: Path) -> None:
-    """The child has missed the SIGTERM. Slurm would keep the job COMPLETING until the output is closed."""
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_monitor_leaves_no_child_that_holds_its_output(tmp_path: Path, signal_number: int) -> None:
+    """The child has missed the signal. Slurm would keep the job COMPLETING until the output is closed."""
     (tmp_path / "monitors").mkdir()
     commands = (extract_functions("exit_if_job_ends", "run_backup_monitor")
                 + "get_job_state() { echo COMPLETING; }; has_live_node() { false; }\n"
                 + "archive_remaining_commits() { :; }\n"
-                + 'sleep() { echo started; exec sleep "$@"; }; run_backup_monitor row')
+                + 'sleep() { touch "$control_directory/child"; exec sleep infinity; }; run_backup_monitor row')
     with subprocess.Popen(["bash", "-c", commands], env={**os.environ, "control_directory": str(tmp_path)},
-                          stdout=subprocess.PIPE, start_new_session=True) as monitor:
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True) as monitor:
         try:
-            assert monitor.stdout.readline() == b"started\n"
-            monitor.terminate()
+            wait_until((tmp_path / "child").exists, "the monitor has a child")
+            monitor.send_signal(signal_number)
             monitor.communicate(timeout=TIMEOUT_S)
-            assert monitor.returncode == 0
+            assert monitor.returncode == (0 if signal_number == signal.SIGTERM else -signal.SIGKILL)
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(monitor.pid, signal.SIGKILL)
