@@ -16,6 +16,8 @@ constexpr double kMaxRoundingShare = 1e-13;
 constexpr double kMinShareOfStage = 1.0 / 16;
 /// The limit changes an extrapolated value by at most this many second differences, which keeps the second order.
 constexpr double kMaxSecondDifferenceCount = 8;
+/// A correction moves by at most this many cells, as far as the stages of a substep have carried it.
+constexpr int kMaxMoveDistance = 3;
 
 /// The largest along any axis, at the nearest cell that has both neighbors in the patch.
 double compute_second_difference(const FieldSpec& field, const InputView& values, const Index& cell, int component) {
@@ -72,48 +74,77 @@ struct CorrectedComponent {
   double moved_amount = 0;
 };
 
-/// All of `group` move the same shares, so that their linear relations hold.
-void redistribute_group(std::span<CorrectedComponent> group, std::span<const double> weights) {
-  std::vector<double> moved_shares(weights.size()), capacities(weights.size(), 1);
+/// The positions of the cells of `box` in the array of a component.
+std::vector<std::size_t> list_cell_offsets(const FieldSpec& field, const Box& box) {
+  const Index& shape = field.owned_box.upper;
+  std::vector<std::size_t> offsets;
+  box.for_each_index(
+      [&](const Index& cell) { offsets.push_back(cell[0] + shape[0] * (cell[1] + shape[1] * cell[2])); });
+  return offsets;
+}
+
+/// The cells of `slice` near those in which one of `group` has lost its sign. Empty if there are none.
+Box find_repair_box(const FieldSpec& field, std::span<const CorrectedComponent> group, const Box& slice) {
+  Box box{slice.upper, slice.lower};
+  const std::vector<std::size_t> offsets = list_cell_offsets(field, slice);
+  auto offset = offsets.begin();
+  slice.for_each_index([&](const Index& cell) {
+    const auto has_lost_sign = [cell_offset = *offset++](const CorrectedComponent& component) {
+      return component.has_lost_sign(cell_offset);
+    };
+    if (std::ranges::none_of(group, has_lost_sign)) return;
+    for (int axis = 0; axis < 3; ++axis) {
+      box.lower[axis] = std::min(box.lower[axis], cell[axis] - kMaxMoveDistance);
+      box.upper[axis] = std::max(box.upper[axis], cell[axis] + 1 + kMaxMoveDistance);
+    }
+  });
+  return intersect_boxes(box, slice);
+}
+
+/// Moves corrections between `cells`. All of `group` move the same shares, so that their linear relations hold.
+void redistribute_group(std::span<CorrectedComponent> group, std::span<const double> weights,
+                        std::span<const std::size_t> cells) {
+  std::vector<double> moved_shares(cells.size()), capacities(cells.size(), 1);
   for (const CorrectedComponent& component : group) {
-    for (std::size_t cell = 0; cell < weights.size(); ++cell) {
-      if (!component.has_lost_sign(cell)) continue;
-      const double value = component.uncorrected[cell];
-      moved_shares[cell] =
-          std::max(moved_shares[cell], 1 - component.compute_share(value, component.corrected[cell] - value));
+    for (std::size_t index = 0; index < cells.size(); ++index) {
+      if (!component.has_lost_sign(cells[index])) continue;
+      const double value = component.uncorrected[cells[index]];
+      moved_shares[index] =
+          std::max(moved_shares[index], 1 - component.compute_share(value, component.corrected[cells[index]] - value));
     }
   }
-  if (std::ranges::max(moved_shares) == 0) return;
-  const auto compute_moved_change = [&](const CorrectedComponent& component, std::size_t cell) {
-    return moved_shares[cell] * (component.corrected[cell] - component.uncorrected[cell]);
+  const auto compute_moved_change = [&](const CorrectedComponent& component, std::size_t index) {
+    return moved_shares[index] * (component.corrected[cells[index]] - component.uncorrected[cells[index]]);
   };
   for (CorrectedComponent& component : group) {
-    for (std::size_t cell = 0; cell < weights.size(); ++cell)
-      component.moved_amount += weights[cell] * compute_moved_change(component, cell);
-    for (std::size_t cell = 0; cell < weights.size(); ++cell) {
-      const double value = component.corrected[cell] - compute_moved_change(component, cell);
-      capacities[cell] =
-          std::min(capacities[cell], component.compute_share(value, component.moved_amount / weights[cell]));
+    component.moved_amount = 0;
+    for (std::size_t index = 0; index < cells.size(); ++index)
+      component.moved_amount += weights[cells[index]] * compute_moved_change(component, index);
+    for (std::size_t index = 0; index < cells.size(); ++index) {
+      const double value = component.corrected[cells[index]] - compute_moved_change(component, index);
+      capacities[index] =
+          std::min(capacities[index], component.compute_share(value, component.moved_amount / weights[cells[index]]));
     }
   }
   const double capacity = std::accumulate(capacities.begin(), capacities.end(), 0.0);
+  const double taken_share = std::min(capacity, 1.0);
   for (const CorrectedComponent& component : group) {
-    for (std::size_t cell = 0; cell < weights.size(); ++cell) {
-      const double taken_share = std::min(capacity, 1.0);
+    for (std::size_t index = 0; index < cells.size(); ++index) {
+      const std::size_t cell = cells[index];
       if (component.rejected_shares != nullptr)
-        component.rejected_shares[cell] = (1 - taken_share) * moved_shares[cell];
+        component.rejected_shares[cell] = (1 - taken_share) * moved_shares[index];
       component.corrected[cell] -=
-          (component.rejected_shares != nullptr ? 1 : taken_share) * compute_moved_change(component, cell);
+          (component.rejected_shares != nullptr ? 1 : taken_share) * compute_moved_change(component, index);
       component.corrected[cell] +=
-          capacities[cell] / std::max(capacity, 1.0) * (component.moved_amount / weights[cell]);
+          capacities[index] / std::max(capacity, 1.0) * (component.moved_amount / weights[cell]);
     }
   }
 }
 
 }  // namespace
 
-void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry, const double* uncorrected,
-                             double* corrected, std::vector<double>* rejected_shares) {
+void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry, std::bitset<3> axes,
+                             const double* uncorrected, double* corrected, std::vector<double>* rejected_shares) {
   const std::size_t cell_count = field.owned_box.count_indices();
   std::vector<CorrectedComponent> components;
   bool has_lost_sign = false;
@@ -135,10 +166,26 @@ void redistribute_correction(const FieldSpec& field, const PatchGeometry& geomet
   });
   const std::vector<bool> is_separate =
       find_separate_components(field, make_view<const double>(corrected, field.owned_box));
-  std::vector<CorrectedComponent> related;
+  std::vector<std::vector<CorrectedComponent>> groups(1);
   for (std::size_t index = 0; index < components.size(); ++index)
-    is_separate[index] ? redistribute_group({&components[index], 1}, weights) : related.push_back(components[index]);
-  redistribute_group(related, weights);
+    (is_separate[index] ? groups.emplace_back() : groups.front()).push_back(components[index]);
+  Box first_cells = field.owned_box;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (axes[axis]) first_cells.upper[axis] = 1;
+  }
+  first_cells.for_each_index([&](const Index& first_cell) {
+    Box slice{first_cell, field.owned_box.upper};
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!axes[axis]) slice.upper[axis] = first_cell[axis] + 1;
+    }
+    for (std::vector<CorrectedComponent>& group : groups)
+      redistribute_group(group, weights, list_cell_offsets(field, find_repair_box(field, group, slice)));
+  });
+  // An oblique flow can have carried the rest to another line.
+  for (std::vector<CorrectedComponent>& group : groups) {
+    if (rejected_shares == nullptr)
+      redistribute_group(group, weights, list_cell_offsets(field, find_repair_box(field, group, field.owned_box)));
+  }
   if (rejected_shares != nullptr && std::ranges::max(*rejected_shares) == 0) rejected_shares->clear();
 }
 

@@ -3,6 +3,7 @@
 // See journal/bugs/mesh/subcycled-stages-undershoot.md.
 #pragma once
 
+#include <bitset>
 #include <span>
 #include <vector>
 
@@ -15,13 +16,16 @@ namespace nudge::mesh {
   return !field.is_admissible && field.prolongation != Prolongation::kQuadratic;
 }
 
-/// Moves the part of a flux correction that has changed the sign of a cell to the cells of the patch that can take it.
-/// That keeps the weighted integrals, and linear relations. Both arrays have the patch's cells by component.
+/// Moves the part of a flux correction that has changed the sign of a cell to nearby cells that can take it.
+/// That keeps the weighted integrals, and linear relations. It moves only along `axes`, those of the corrected fluxes,
+/// so that grid lines without a flux between them keep their integrals. Both arrays have the patch's cells by
+/// component.
 ///
-/// What the patch cannot take stays in its cell, unless `rejected_shares` is given. That then gets the removed share
+/// What those cells cannot take stays in its cell, unless `rejected_shares` is given. That then gets the removed share
 /// of the correction of each value, or no elements if nothing was removed.
-void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry, const double* uncorrected,
-                             double* corrected, std::vector<double>* rejected_shares = nullptr);
+void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry, std::bitset<3> axes,
+                             const double* uncorrected, double* corrected,
+                             std::vector<double>* rejected_shares = nullptr);
 
 /// Limits the extrapolation of a patch's `stage` from its `base` at a front.
 class ExtrapolationLimiter {

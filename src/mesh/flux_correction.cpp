@@ -15,6 +15,11 @@ bool has_flux_role(const PatchStage& stage, FluxRole role) {
   return std::ranges::any_of(stage.get_links(), [&](const Link& link) { return get_flux_role(stage, link) == role; });
 }
 
+bool has_nonzero_flux(const FieldSpec& spec, const LinkFaces& faces, const OutputView& excess) {
+  return std::ranges::any_of(std::span(excess.get_address(faces.box.lower), spec.count_values(faces.box)),
+                             [](double flux) { return flux != 0; });
+}
+
 /// Takes the fluxes from face fields.
 class FieldFluxCorrection final : public FluxCorrection {
  public:
@@ -240,12 +245,16 @@ void FluxCorrection::apply_fluxes(const PatchStage& stage, TaskContext& task) co
   const bool keeps_signs = follows_stages && needs_sign_limits(spec);
   thread_local std::vector<double> buffer, uncorrected;
   if (keeps_signs) uncorrected.assign(state.origin, state.origin + spec.count_values(spec.owned_box));
+  std::bitset<3> corrected_axes;
   for_each_sender([&](const Link& link, const LinkFaces& faces) {
-    faces.add_fluxes(spec, stage.get_geometry(), compute_excess(stage, task, link, buffer), state);
+    const OutputView excess = compute_excess(stage, task, link, buffer);
+    if (keeps_signs && has_nonzero_flux(spec, faces, excess)) corrected_axes.set(faces.axis);
+    faces.add_fluxes(spec, stage.get_geometry(), excess, state);
   });
   std::vector<double> rejected_shares;
   if (keeps_signs)
-    redistribute_correction(spec, stage.get_geometry(), uncorrected.data(), state.origin, &rejected_shares);
+    redistribute_correction(spec, stage.get_geometry(), corrected_axes, uncorrected.data(), state.origin,
+                            &rejected_shares);
   const std::vector<Index> rejected_cells = saved_cells.list_invalidated_cells();
   // The messages stay empty.
   if (rejected_cells.empty() && rejected_shares.empty()) return;
@@ -283,6 +292,7 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
   for (const auto& [link, message] : messages) saved_cells.save_box(LinkFaces(stage, *link, fluxes_).get_cells());
   std::vector<double> buffer, uncorrected;
   if (!spec.is_admissible) uncorrected.assign(state.origin, state.origin + spec.count_values(spec.owned_box));
+  std::bitset<3> corrected_axes;
   for (const auto& [link, message] : messages) {
     const LinkFaces faces(stage, *link, fluxes_);
     const FieldSpec& flux = fluxes_[faces.axis];
@@ -294,10 +304,12 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
       apply_transform(topology, *connection, flux,
                       {state_, true, faces.is_upper, stage.get_geometry(), faces.box, excess});
     }
+    if (has_nonzero_flux(spec, faces, excess)) corrected_axes.set(faces.axis);
     faces.add_fluxes(spec, stage.get_geometry(), excess, state);
   }
   // The amount that returns can have left the cell at the face in the second substep.
-  if (!spec.is_admissible) return redistribute_correction(spec, stage.get_geometry(), uncorrected.data(), state.origin);
+  if (!spec.is_admissible)
+    return redistribute_correction(spec, stage.get_geometry(), corrected_axes, uncorrected.data(), state.origin);
   for (const Index& cell : saved_cells.list_invalidated_cells()) {
     if (mix_until_admissible(spec, stage.get_geometry(), state, cell) || !spec.unrepaired_cells_block) continue;
     const BlockId block = *spec.unrepaired_cells_block;

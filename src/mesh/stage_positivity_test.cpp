@@ -1,5 +1,5 @@
 // The sign of a front that Runge-Kutta stages carry across the faces between levels.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
 #include <numbers>
@@ -142,6 +142,32 @@ TEST(StagePositivity, KeepsRandomFractionsPositiveWithTheirSumAndIntegral) {
     }
     EXPECT_LT(max_sum_error, 1e-13);
     EXPECT_NEAR(integrals.back(), integrals[2], 1e-12);
+  }
+}
+
+TEST(StagePositivity, KeepsTheIntegralOfEachRowWithoutAFluxBetweenRows) {
+  for (int seed = 0; seed < 20; ++seed) {
+    const auto get_value = [=](const Point& point, int) {
+      const double distance = std::hypot(point[0] - hash_to_unit({seed, 0}), point[1] - hash_to_unit({seed, 1}));
+      return distance < 0.3 ? 1.0 : 0.0;
+    };
+    // This scheme undershoots behind a front, so the flux corrections change signs.
+    AdvectionProgram program{.downwind_share = 0.3, .profile = get_value};
+    const std::vector<StepSnapshot> steps = program.run_steps(20);
+    const auto integrate_root_rows = [&](const StepSnapshot& step) {
+      std::array<double, 16> integrals{};
+      for (const PatchSnapshot& patch : step.patches) {
+        const PatchLocation& location = patch.get_location();
+        for (int cell = 0; cell < 16; ++cell) {
+          integrals.at((4 * location.position[1] + cell / 4) >> location.level) +=
+              std::ldexp(patch.get_values(program.state)[cell], -2 * location.level);
+        }
+      }
+      return integrals;
+    };
+    EXPECT_THAT(integrate_root_rows(steps.back()),
+                testing::Pointwise(testing::DoubleNear(1e-13), integrate_root_rows(steps[2])))
+        << seed;
   }
 }
 

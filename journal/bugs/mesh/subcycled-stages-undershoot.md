@@ -23,7 +23,7 @@ predicted end, which include an inflow that the fine patch then does not deliver
 
 - The part of a correction that would change the sign is spread over the cells of the patch that can take it. If a front has
   only touched the patch, the amount is still in the fine one. So the rest returns there, in the message that `is_admissible`
-  uses, and is spread likewise.
+  uses, and is spread likewise. [A later fix](sign-repair-mixes-grid-lines.md) keeps it nearby.
 - An extrapolated stage keeps 1/16 of the stage. That limit may change it by at most 8 second differences, or a smooth zero
   that enters the patch would have an error of first order.
 - Components in a linear relation move by the same shares. Others move alone, so that the tail of a tracer changes no gas.
