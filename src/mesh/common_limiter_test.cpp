@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <cfenv>
+#include <map>
 #include <numbers>
 
 #include "mesh/testing/cell_visits.h"
@@ -77,8 +78,8 @@ TEST(CommonLimiter, KeepsTheSecondOrderBesideNoiseOfBothSigns) {
 TEST(CommonLimiter, KeepsTheSecondOrderInTheMeanBesidePositiveNoise) {
   const double coarse_error = measure_wave_beside_noise(64, 2, 0, true).mean_error;
   for (const double noise_mean : {0.5, 5.0}) {
-    EXPECT_LT(measure_wave_beside_noise(64, 2, noise_mean).mean_error, 1.6 * coarse_error);
-    EXPECT_LT(measure_wave_beside_noise(256, 2, noise_mean).mean_error, 1.6 * coarse_error / 16);
+    EXPECT_LT(measure_wave_beside_noise(64, 2, noise_mean).mean_error, 1.1 * coarse_error);
+    EXPECT_LT(measure_wave_beside_noise(256, 2, noise_mean).mean_error, 1.1 * coarse_error / 16);
   }
 }
 
@@ -106,6 +107,74 @@ TEST(CommonLimiter, KeepsTheSumOfSmoothAndRoughComponents) {
     });
     EXPECT_LT(max_error, 1e-13) << amplitude;
   }
+}
+
+TEST(CommonLimiter, KeepsASumInWhichAComponentHasASmallWeight) {
+  for (const double weight : {1e-2, 1e-4, 1e-6, 1e-9}) {
+    const auto get_value = [=](const Point& center, const Point&, int component) {
+      const double x = 2 * std::numbers::pi * center[0], y = 2 * std::numbers::pi * center[1];
+      const double fraction = 0.5 + 0.3 * std::sin(x) * std::cos(y), impurity = 0.1 + 0.1 * hash_point(center, 0);
+      return std::array{fraction, 1 - fraction - weight * impurity, impurity}[component];
+    };
+    const RegriddedProfile setup{.mesh = {.root_patches = {2, 2}, .patch_cells = 8, .max_level = 2},
+                                 .options = {.halo_width = 2, .component_count = 3},
+                                 .profile = get_value};
+    double max_error = 0;
+    setup.visit_cells([&](const VisitedCell& cell) {
+      max_error = std::max(max_error, std::abs(cell.values[0] + cell.values[1] + weight * cell.values[2] - 1));
+    });
+    EXPECT_LT(max_error, 1e-13) << weight;
+  }
+}
+
+struct Asymmetry {
+  double reflection = 0;
+  double transposition = 0;
+};
+
+/// Of the refinement of noise with the symmetries of a square. Components 1 and 2 are a vector, the others scalars.
+Asymmetry measure_asymmetry(int component_count) {
+  const auto get_value = [](const Point& center, const Point&, int component) {
+    const double x = std::abs(center[0] - 0.5), y = std::abs(center[1] - 0.5);
+    if (component == 1) return std::copysign(hash_point({x, y}, 1), center[0] - 0.5);
+    if (component == 2) return std::copysign(hash_point({y, x}, 1), center[1] - 0.5);
+    return 0.5 + hash_point({std::min(x, y), std::max(x, y)}, component);
+  };
+  const RegriddedProfile setup{.mesh = {.root_patches = {8, 8}, .patch_cells = 8, .max_level = 1},
+                               .options = {.component_count = component_count},
+                               .profile = get_value,
+                               .criterion = create_half_space_criterion(0, 1),
+                               .step_count = 2};
+  std::map<Point, std::vector<double>> cells;
+  setup.visit_cells([&](const VisitedCell& cell) { cells[cell.center] = cell.values; });
+  Asymmetry asymmetry;
+  for (const auto& [center, values] : cells) {
+    std::vector<double> reflected = cells.at({1 - center[0], center[1], center[2]});
+    std::vector<double> transposed = cells.at({center[1], center[0], center[2]});
+    reflected[1] = -reflected[1];
+    std::swap(transposed[1], transposed[2]);
+    for (int component = 0; component < component_count; ++component) {
+      asymmetry.reflection = std::max(asymmetry.reflection, std::abs(reflected[component] - values[component]));
+      asymmetry.transposition = std::max(asymmetry.transposition, std::abs(transposed[component] - values[component]));
+    }
+  }
+  return asymmetry;
+}
+
+TEST(CommonLimiter, KeepsTheSymmetriesOfAVectorAmongScalars) {
+  for (int component_count = 3; component_count <= 8; ++component_count) {
+    const Asymmetry asymmetry = measure_asymmetry(component_count);
+    EXPECT_LT(asymmetry.reflection, 1e-13) << component_count;
+    if (component_count <= 5) {
+      EXPECT_LT(asymmetry.transposition, 1e-13) << component_count;
+    }
+  }
+}
+
+// Expected to fail: see journal/bugs/mesh/gas-layouts-break-symmetry.md.
+TEST(CommonLimiter, KeepsTheSymmetryBetweenTheAxesWithSixComponents) {
+  const double asymmetry = measure_asymmetry(6).transposition;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(asymmetry, 1e-13), "asymmetry");
 }
 
 TEST(CommonLimiter, KeepsThePressureOfAFastFlowOfTwoSpecies) {

@@ -1,6 +1,8 @@
 #include "mesh/gas_layouts.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
 #include "mesh/trap_mask.h"
 
@@ -9,6 +11,8 @@ namespace {
 
 /// Only this many components are searched, which bounds the cost for a field with many.
 constexpr int kMaxGasComponentCount = 12;
+/// Up to this many components, all orders are searched. The result then has the symmetries of any vector among them.
+constexpr int kMaxUnorderedComponentCount = 5;
 constexpr int kMaxVectorSize = 3;
 /// The internal energy of a child may exceed a range by this share of its width, because it lies between the centers
 /// of the coarse cells or beyond them, but may fall by only that share of the minimum.
@@ -92,63 +96,112 @@ void add_valid_layouts(GasLayout layout, std::span<const GasEnergies> cells, std
   if (fit_factors(layout, cells)) add_if_valid();
 }
 
+/// The components of a field that may take each role.
+struct LayoutSearch {
+  [[nodiscard]] bool have_one_sign(unsigned mask) const { return (mask & ~one_sign_mask) == 0; }
+
+  /// Without a magnetic field, for which too few components are left.
+  void add_all_orders(int energy, std::vector<GasLayout>& layouts) const {
+    const unsigned others = ((1U << component_count) - 1) & ~(1U << energy);
+    for (unsigned momenta = others; momenta != 0; momenta = (momenta - 1) & others) {
+      if (std::popcount(momenta) < min_vector_size || std::popcount(momenta) > kMaxVectorSize) continue;
+      const unsigned candidates = others & ~momenta & one_sign_mask;
+      for (unsigned densities = candidates; densities != 0; densities = (densities - 1) & candidates)
+        layouts.push_back({energy, densities, momenta});
+    }
+  }
+
+  /// Consecutive components: a density or the leading partial densities, momenta, and a magnetic field, with the energy
+  /// beside one of these runs, or at an end of the field. The indices of the runs skip the energy.
+  void add_consecutive_runs(int energy, std::vector<GasLayout>& layouts) const {
+    const auto get_mask = [=](int first, int end) {
+      const unsigned mask = (1U << end) - (1U << first), lower = mask & ((1U << energy) - 1);
+      return lower | (mask - lower) << 1;
+    };
+    const auto add_vectors = [&](int first_density, int first_momentum) {
+      const unsigned densities = get_mask(first_density, first_momentum);
+      if (!have_one_sign(densities)) return;
+      for (int first_magnetic = first_momentum + min_vector_size; first_magnetic <= first_momentum + kMaxVectorSize;
+           ++first_magnetic) {
+        for (int end = first_magnetic; end <= first_magnetic + kMaxVectorSize && end < component_count; ++end) {
+          const std::array energy_indices{0, first_density, first_momentum, first_magnetic, end, component_count - 1};
+          if (std::ranges::count(energy_indices, energy) == 0) continue;
+          if (end > first_magnetic && end < first_magnetic + min_vector_size) continue;
+          layouts.push_back(
+              {energy, densities, get_mask(first_momentum, first_magnetic), get_mask(first_magnetic, end)});
+        }
+      }
+    };
+    for (int density = 0; density + 2 < component_count; ++density) {
+      add_vectors(density, density + 1);
+      if (density > 0) add_vectors(0, density + 1);
+    }
+  }
+
+  int component_count;
+  int min_vector_size;
+  unsigned one_sign_mask = 0;
+};
+
+/// If the field starts with a gas in the usual order, a momentum of one sign must not count as a density or an energy,
+/// which would favor its axis. A further fluid in that order may follow.
+void remove_unusual_layouts(std::vector<GasLayout>& layouts) {
+  const auto is_ordered = [](const GasLayout& layout) { return layout.momentum_mask >> layout.energy == 0; };
+  const auto get_first_density = [](const GasLayout& layout) { return std::countr_zero(layout.density_mask); };
+  int first_energy = kMaxGasComponentCount;
+  for (const GasLayout& layout : layouts) {
+    if (is_ordered(layout) && get_first_density(layout) == 0 && layout.kinetic_factor == 1)
+      first_energy = std::min(first_energy, layout.energy);
+  }
+  if (first_energy == kMaxGasComponentCount) return;
+  std::erase_if(layouts, [&](const GasLayout& layout) {
+    return !is_ordered(layout) || (get_first_density(layout) > 0 && get_first_density(layout) <= first_energy);
+  });
+}
+
 }  // namespace
 
 GasEnergies GasLayout::compute_energies(const double* cell, std::ptrdiff_t stride) const {
-  const auto get_value = [&](int index) { return cell[(index + int{index >= energy}) * stride]; };
-  double density = 0, squared_momentum = 0, squared_field = 0;
-  for (int index = first_density; index < first_momentum; ++index) density += get_value(index);
-  for (int index = first_momentum; index < first_magnetic; ++index)
-    squared_momentum += get_value(index) * get_value(index);
-  for (int index = first_magnetic; index < end; ++index) squared_field += get_value(index) * get_value(index);
-  return {cell[energy * stride], squared_momentum > 0 ? 0.5 * squared_momentum / density : 0, 0.5 * squared_field};
+  const auto sum_terms = [&](unsigned mask, const auto& compute_term) {
+    double sum = 0;
+    for (; mask != 0; mask &= mask - 1) sum += compute_term(cell[std::countr_zero(mask) * stride]);
+    return sum;
+  };
+  const auto compute_half_square = [](double value) { return 0.5 * value * value; };
+  const double density = sum_terms(density_mask, [](double value) { return std::abs(value); });
+  const double momentum_term = sum_terms(momentum_mask, compute_half_square);
+  return {std::abs(cell[energy * stride]), momentum_term > 0 ? momentum_term / density : 0,
+          sum_terms(magnetic_mask, compute_half_square)};
 }
 
 std::vector<GasLayout> find_gas_layouts(const FieldSpec& field, const InputView& values, const Box& box) {
   const ScopedTrapMask trap_mask;
   const int component_count = std::min(field.component_count, kMaxGasComponentCount);
   // A part of a vector would favor one axis.
-  const int min_vector_size = std::min(field.dimension_count, component_count - 2);
+  LayoutSearch search{component_count, std::min(field.dimension_count, component_count - 2)};
   thread_local std::vector<const double*> cells;
-  thread_local std::vector<GasEnergies> energies;
   cells.clear();
   box.for_each_index([&](const Index& cell) { cells.push_back(values.get_address(cell)); });
-  std::array<bool, kMaxGasComponentCount> is_nonnegative{};
   for (int component = 0; component < component_count; ++component) {
-    is_nonnegative[component] =
-        std::ranges::all_of(cells, [&](const double* cell) { return cell[component * values.component_stride] >= 0; });
+    ValueRange range(0);
+    for (const double* cell : cells) range.include_value(cell[component * values.component_stride]);
+    if (range.min_value == 0 || range.max_value == 0) search.one_sign_mask |= 1U << component;
+  }
+  const bool searches_all_orders = component_count <= kMaxUnorderedComponentCount;
+  thread_local std::vector<GasLayout> candidates;
+  candidates.clear();
+  for (int energy = 0; energy < component_count; ++energy) {
+    if (!search.have_one_sign(1U << energy)) continue;
+    searches_all_orders ? search.add_all_orders(energy, candidates) : search.add_consecutive_runs(energy, candidates);
   }
   std::vector<GasLayout> layouts;
-  const auto add_vectors = [&](int energy, int first_density, int first_momentum) {
-    for (int first_magnetic = first_momentum + min_vector_size; first_magnetic <= first_momentum + kMaxVectorSize;
-         ++first_magnetic) {
-      for (int end = first_magnetic; end <= first_magnetic + kMaxVectorSize && end < component_count; ++end) {
-        const std::array energy_indices{0, first_density, first_momentum, first_magnetic, end, component_count - 1};
-        if (std::ranges::count(energy_indices, energy) == 0) continue;
-        if (end > first_magnetic && end < first_magnetic + min_vector_size) continue;
-        const GasLayout layout{energy, first_density, first_momentum, first_magnetic, end};
-        energies.clear();
-        for (const double* cell : cells) energies.push_back(layout.compute_energies(cell, values.component_stride));
-        add_valid_layouts(layout, energies, layouts);
-      }
-    }
-  };
-  for (int energy = 0; energy < component_count; ++energy) {
-    bool follows_densities = true;
-    for (int density = 0; is_nonnegative[energy] && density + 2 < component_count; ++density) {
-      const bool is_density = is_nonnegative[density + int{density >= energy}];
-      follows_densities = follows_densities && is_density;
-      if (is_density) add_vectors(energy, density, density + 1);
-      if (follows_densities && density > 0) add_vectors(energy, 0, density + 1);
-    }
+  thread_local std::vector<GasEnergies> energies;
+  for (const GasLayout& layout : candidates) {
+    energies.clear();
+    for (const double* cell : cells) energies.push_back(layout.compute_energies(cell, values.component_stride));
+    add_valid_layouts(layout, energies, layouts);
   }
-  // In the usual order, a momentum that happens to be positive must not count as a density or an energy.
-  const auto is_usual = [](const GasLayout& layout) {
-    return layout.first_density == 0 && layout.energy >= layout.first_magnetic;
-  };
-  if (std::ranges::any_of(layouts,
-                          [&](const GasLayout& layout) { return is_usual(layout) && layout.kinetic_factor == 1; }))
-    std::erase_if(layouts, std::not_fn(is_usual));
+  if (!searches_all_orders) remove_unusual_layouts(layouts);
   return layouts;
 }
 

@@ -18,8 +18,8 @@ struct GasEnergies {
   double magnetic = 0;
 };
 
-/// Consecutive components: a density or the leading partial densities, momenta, and a magnetic field, with the total
-/// energy beside one of these runs, or at an end of the field. The indices of the runs skip the energy.
+/// The roles of the components in a gas. The densities and the energy count by their magnitudes, so that a reflection,
+/// which negates components, changes no layout.
 struct GasLayout {
   /// Of the components at multiples of `stride` from `cell`.
   [[nodiscard]] GasEnergies compute_energies(const double* cell, std::ptrdiff_t stride) const;
@@ -28,17 +28,16 @@ struct GasLayout {
   }
 
   int energy = 0;
-  int first_density = 0;
-  int first_momentum = 0;
-  int first_magnetic = 0;
-  int end = 0;
+  unsigned density_mask = 0;  ///< One bit per component.
+  unsigned momentum_mask = 0;
+  unsigned magnetic_mask = 0;
   double kinetic_factor = 1;   ///< Such as the mass of a particle, if the densities count particles.
   double magnetic_factor = 1;  ///< Such as 1 / mu_0.
   ValueRange range{0};         ///< Of the internal energy of the coarse cells.
 };
 
-/// The layouts in which no cell of `box` has a negative density or internal energy. Their factors are 1, or those
-/// that fit the total energy.
+/// The layouts whose densities and energy have one sign in `box`, and whose internal energy is nowhere negative. Their
+/// factors are 1, or those that fit the total energy.
 [[nodiscard]] std::vector<GasLayout> find_gas_layouts(const FieldSpec& field, const InputView& values, const Box& box);
 
 /// Replaces components of `cell` by those of `common`, which has the common limiter, until in each of `layouts` no

@@ -88,7 +88,7 @@ On a coarse mesh the roughness differed too little, and the flattening stayed.
 A [test of the pressure](sheared-gas-loses-pressure.md) now follows the limiter, so it can release more. A component is *uncorrelated*
 if the fit by the others misses 30% of it. If all are, each keeps its own limiter. In a flattened cell, each uncorrelated one does,
 whatever its roughness. A relation among other components no longer prevents that, unless the component is so small that it could
-hide in the tolerance of that relation.
+hide in the tolerance of that relation. [A small weight hid it too](limiter-breaks-weighted-sums.md).
 
 **Options.** 240 random fields with 1 to 3 smooth components, beside 1 to 3 of noise, steps or short waves. The table has the geometric
 mean of the smooth components' mean error at 64 and 256 cells per wave. The last column counts the gases of 6,000 that the rule
@@ -115,10 +115,13 @@ of 84 beside short waves. With separate limiters, 7, 5 and 10 miss that criterio
 is often a valid gas whose pressure an own limiter would make negative. The same data can be either, so no rule on the data alone can
 serve both. Face fields, and the corners of fields with `corner_ghosts`, keep the common limiter.
 
+Rounding noise counts as a rough component too. A model tester added noise of 1e-15 to all components of a planar shock on two levels, with 4 or 8
+cells per patch. The result then varied along the shock by up to 4e-2, before and after this attempt. Without the noise it is exactly planar.
+
 The edge example on its default mesh, without `limits_components_separately`, also still differs from the separate limiters. After 30
 steps that is 64% of the largest vorticity and 18% of the current, against 89% and 23% before, and 110% and 33% with the common limiter.
 
 **Tests.** `LeavesUnrelatedComponentsAlone` and `KeepsTheSecondOrderInTheMeanBesidePositiveNoise` fail without the third attempt. The latter
-asked for a ratio of 16 between two resolutions, which the large error of the coarse one gave. It now bounds both errors by 1.6 times that of
-separate limiters. `KeepsTheSecondOrderInEveryCellBesidePositiveNoise` is expected to fail. The other tests of `common_limiter_test.cpp` guard
+asked for a ratio of 16 between two resolutions, which the large error of the coarse one gave. It now bounds both errors by 1.1 times that of
+separate limiters. A model tester checked that replacement: the former test admitted fine errors of 4.3e-5 and 2.0e-4, and this one admits 1.5e-5. `KeepsTheSecondOrderInEveryCellBesidePositiveNoise` is expected to fail. The other tests of `common_limiter_test.cpp` guard
 the relations and the pressure.

@@ -34,7 +34,8 @@ by another 0.1. All rows but the first have the [third rule](shared-limiter-flat
 A layout with only a part of the momenta broke the symmetry of a 3D gas by 5e-5. In all, 578 and 581 are negative now. The largest factor for which all coarse cells are positive needs no fit, but makes any data a gas
 without pressure in one cell. It was not built. Of 16,000 further gases in consistent units, none is negative only with the final rule.
 
-**Limit.** A gas in another order of components, or with other terms in its energy, has the second row. Gases that the common limiter
+**Limit.** A gas in another order of components, or with other terms in its energy, has the second row.
+[A later fix](gas-layouts-break-symmetry.md) recognizes more orders. Gases that the common limiter
 makes negative mostly stay so. Only `is_admissible` knows the pressure.
 
 **Cost.** A halo or refinement in which a component keeps its own limiter reads its coarse cells once per layout. The other file has the times.
