@@ -1,4 +1,5 @@
-// Each patch has one block, which `task_count` independent tasks update in slices of whole elements.
+// Each patch has one block, which `task_count` independent tasks update in slices of whole elements. With
+// `clears_next_element` or `reads_next_element`, they break the rules by one element.
 #include <nudge/main.h>
 #include <nudge/parameters.h>
 
@@ -11,6 +12,8 @@ class SlicedApplication final : public Application {
   explicit SlicedApplication(Parameters input)
       : element_count_(input.get_integer("element_count", 64, 1)),
         task_count_(input.get_integer("task_count", 8, 1)),
+        clears_next_element_(input.get_integer("clears_next_element", 0, 0) != 0),
+        reads_next_element_(input.get_integer("reads_next_element", 0, 0) != 0),
         configuration_(input.get_used_values()) {}
 
   [[nodiscard]] std::map<std::string, std::string> get_configuration() const override { return configuration_; }
@@ -27,7 +30,12 @@ class SlicedApplication final : public Application {
   }
 
   void run_task(TaskContext& task) const override {
-    for (std::uint64_t& value : view_as<std::uint64_t>(task.write_block(0, get_slice(task.get_argument())))) ++value;
+    const auto values = view_as<std::uint64_t>(task.write_block(0, get_slice(task.get_argument())));
+    for (std::uint64_t& value : values) ++value;
+    if (task.get_argument() + 1 == task_count_) return;
+    std::uint64_t* next_value = values.data() + values.size();
+    if (clears_next_element_) *next_value = 0;
+    if (reads_next_element_) values.back() += *next_value;
   }
 
   void finish_stage(StageOutcome& outcome) const override { outcome.end_step(); }
@@ -42,6 +50,8 @@ class SlicedApplication final : public Application {
 
   std::uint64_t element_count_;
   std::uint64_t task_count_;
+  bool clears_next_element_;
+  bool reads_next_element_;
   std::map<std::string, std::string> configuration_;
 };
 

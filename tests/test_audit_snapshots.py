@@ -16,6 +16,15 @@ def test_task_with_an_empty_range_passes_its_audit(tmp_path):
     assert output == run_program("sliced_application", "reference", *workload).stdout
 
 
+@pytest.mark.parametrize("parameter, expected_error", [("clears_next_element", "write to an input"),
+                                                       ("reads_next_element", "is nondeterministic")])
+def test_audit_finds_an_overrun_of_a_range_in_a_large_block(tmp_path, parameter, expected_error):
+    result = run_program("sliced_application", "run", "--steps", 100, "--set", f"element_count={2 * MIB // 8}", "--set",
+                         f"{parameter}=1", "--nodes", 3, "--audit-fraction", 1, "--keep-last", 1, "--data-dir",
+                         tmp_path, expected_code=1)
+    assert expected_error in result.stderr
+
+
 @pytest.mark.memory_bound
 def test_memory_bound_holds_with_audits_of_small_ranges(processes, data_directory):
     block_bytes = 8 * MIB

@@ -56,9 +56,9 @@ void PatchExecution::begin_stage(const Application& application) {
   prepare_writes();
 }
 
-void PatchExecution::adopt_decoded(const Application& application, bool is_audit) {
+void PatchExecution::adopt_decoded(const Application& application, std::optional<std::byte> poison) {
   state_.adopt_decoded();
-  unpack_block_pieces(is_audit);
+  unpack_block_pieces(poison);
   if (!has_stage_) return;
   build_graph(application);
   if (is_task_done_.size() != graph_.get_tasks().size() || messages_.size() != graph_.get_receives().size() ||

@@ -66,9 +66,9 @@ class PatchExecution {
 
   void begin_step(Step step);
   void begin_stage(const Application& application);
-  /// Makes a decoded execution usable, by building its stage again. With `is_audit`, the parts of a large block that
-  /// were not encoded are zeros that take no memory.
-  void adopt_decoded(const Application& application, bool is_audit = false);
+  /// Makes a decoded execution usable, by building its stage again. An audit passes its `poison`, which fills the
+  /// bytes next to the encoded ranges. The rest of a large block is then zeros that take no memory.
+  void adopt_decoded(const Application& application, std::optional<std::byte> poison = std::nullopt);
   /// Unshares the blocks that unfinished tasks write. Needed after the execution was encoded.
   void prepare_writes();
   /// Encodes the execution with only the inputs of the ready `tasks`. No task may be running.
@@ -145,7 +145,7 @@ class PatchExecution {
   };
 
   void build_graph(const Application& application);
-  void unpack_block_pieces(bool is_audit);
+  void unpack_block_pieces(std::optional<std::byte> poison);
   void count_blockers();
   void release_blocker(TaskIndex task, std::vector<TaskIndex>& ready_tasks);
   void settle_tokens();

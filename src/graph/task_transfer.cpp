@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 constexpr std::uint64_t kMaxCompactedBytes = 4 << 10;
 constexpr std::uint64_t kMinSparseBlockBytes = 1 << 20;
+/// An audit poisons a margin on both sides of each range.
+constexpr std::uint64_t kTotalMarginBytes = 256 << 10;
+constexpr std::uint64_t kMinMarginBytes = 256;
 
 Buffer map_zero_pages(std::uint64_t size_bytes) {
   const auto mapping = std::make_shared<AnonymousMapping>(size_bytes);
@@ -188,15 +191,24 @@ BufferChain PatchExecution::encode_task_snapshot(TaskIndex task, bool copies_who
   return encode(copy);
 }
 
-void PatchExecution::unpack_block_pieces(bool is_audit) {
-  for (const auto& [block, block_bytes, offset, data] : std::exchange(block_pieces_, {})) {
+void PatchExecution::unpack_block_pieces(std::optional<std::byte> poison) {
+  const auto pieces = std::exchange(block_pieces_, {});
+  for (const auto& [block, block_bytes, offset, data] : pieces) {
     state_.reserve_block(block);
     if (state_.get_block_bytes(block).empty()) {
-      const bool is_sparse = is_audit && block_bytes >= kMinSparseBlockBytes && data.size() < block_bytes;
+      const bool is_sparse = poison && block_bytes >= kMinSparseBlockBytes && data.size() < block_bytes;
       state_.exchange_block_data(block, is_sparse ? map_zero_pages(block_bytes) : Buffer::allocate(block_bytes));
     }
-    std::copy_n(data.data(), data.size(), state_.get_prepared_bytes(block, {offset, data.size()}).data());
+    if (!poison) continue;
+    // If both runs had zeros next to a range, neither a read there nor a write of zeros would be detected.
+    const std::uint64_t margin_bytes = std::max(kTotalMarginBytes / 2 / pieces.size(), kMinMarginBytes);
+    const MutableBytes bytes = state_.get_prepared_bytes(block, {});
+    std::ranges::fill(bytes.first(offset).last(std::min(margin_bytes, offset)), *poison);
+    const MutableBytes later_bytes = bytes.subspan(offset + data.size());
+    std::ranges::fill(later_bytes.first(std::min<std::uint64_t>(margin_bytes, later_bytes.size())), *poison);
   }
+  for (const auto& [block, block_bytes, offset, data] : pieces)
+    std::copy_n(data.data(), data.size(), state_.get_prepared_bytes(block, {offset, data.size()}).data());
 }
 
 Hash128 TaskEffects::compute_hash() const {

@@ -54,7 +54,7 @@ class Borrower::CopyJob final : public Job {
       PatchCopy& patch = *work.patch;
       if (!patch.execution) {
         auto execution = decode<PatchExecution>(patch.encoded_execution);
-        execution.adopt_decoded(application_, patch.poison.has_value());
+        execution.adopt_decoded(application_, patch.poison);
         patch.execution = std::move(execution);
       }
       execution_ = &*patch.execution;
