@@ -12,6 +12,8 @@ constexpr double kSampleBudgetShare = 0.002;
 /// A sampled task runs when a worker is idle, or else this many steps later.
 constexpr std::uint64_t kSampleDelaySteps = 2;
 constexpr double kMessageEndsPerAudit = 4;
+/// A loan's encoding has each written block whole, of which an audit would hold several copies.
+constexpr std::uint64_t kMinSnapshotBytes = 1 << 20;
 
 }  // namespace
 
@@ -82,8 +84,10 @@ void AuditSampler::sample_task(const ActivationTable& table) {
     return;
   }
   budget_seconds_ -= cost_seconds;
-  borrower_.add_own_tasks(
-      loans_.start_audit(partner, activation, task, priority, activation.execution.encode_for_tasks({&task, 1})));
+  const BufferChain encoded = size_bytes < kMinSnapshotBytes
+                                  ? activation.execution.encode_for_tasks({&task, 1})
+                                  : activation.execution.encode_task_snapshot(task, /*copies_whole_blocks=*/false);
+  borrower_.add_own_tasks(loans_.start_audit(partner, activation, task, priority, encoded));
 }
 
 void AuditSampler::on_task_start(Activation& activation, TaskIndex task) {

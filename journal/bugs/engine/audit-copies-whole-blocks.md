@@ -19,6 +19,9 @@ encoded as for a loan. With snapshots for all audits of `--audit-fraction` it to
 The rest was each running audit's decoded block and its guard's copy of it. A block of 1 MiB or more that is encoded in part is now a mapping of zero pages, and the guard copies no piece of
 16 KiB that is all zeros. It still finds and restores a write to such a piece. The test's case now takes 52 MiB, against 36 without audits. With a block of 80 MiB it takes 263 MiB, against 112 and a bound of 500.
 
+A model tester then measured 218 to 259 MiB on loaded cores. There the times of the audits differ so much that the speed meter requests sampled audits, which were still encoded
+as loans. From 1 MiB, those are snapshots too, and the case took 55 to 59 MiB.
+
 **Cost.** One `mmap` for each such block, and a page fault instead of a copy for each of its pages. So an audit's time still grows with the block.
 
 **Tests.** `test_memory_bound_holds_with_audits_of_small_ranges`, `SnapshotHasOnlyTheRangesOfItsTask` and `InputGuardTest.AuditFindsAWriteToZerosWithoutCopyingThem`.
