@@ -57,6 +57,4 @@ checkpoint occurred. The CPU time rose by 1%, and the geometric mean stayed with
 
 - The incompressible messages of one step stay in memory: `test_memory_bound_holds_with_one_long_step_in_ram`. A visit reserves up to 3 steps ahead, so the checkpoint can be 4 steps away.
   It is further away if patches that depend on no others have run ahead. A recipient's early messages are bounded by the sum of its senders' limits.
-- With 8 workers for 2 patches a node, the first row took 206 to 258 MiB over 500 to 1,000 steps, and 140 MiB on a disk. With 16 patches a node it took 205 MiB, and 155 on a disk.
-  With 33 workers, which share two malloc arenas, it took 120 MiB. So the patches change workers, and each worker's arena keeps its own peak. Copying the parts into shared slabs
-  would cost a copy under the node lock, and at best reach the figures of a disk. It was not tried.
+- A node that can spill [exceeds its bound with 8 workers](bugs/engine/messages-in-many-arenas.md).

@@ -130,13 +130,14 @@ def test_memory_bound_holds_with_early_messages_in_ram(memory_directory: Path, t
     assert json.loads((tmp_path / "report.json").read_text())["peak_rss_bytes_max"] < 150 << 20
 
 
-def measure_random_chain_bytes(directory: Path, data_directory: Path, commit_interval: int, **parameters: int) -> int:
+def measure_random_chain_bytes(directory: Path, data_directory: Path, commit_interval: int, worker_count: int = 1,
+                               **parameters: int) -> int:
     """Returns the peak of a run whose messages and reductions are incompressible, and checks its digests."""
     path = directory / "input.txt"
     path.write_text("".join(f"{name} {value}\n" for name, value in {**parameters, "has_random_inputs": 1}.items()))
     options = [path, "--scale", 1, "--commit-interval", commit_interval]
-    run = run_program("chain_application", "run", *options, "--nodes", 3, "--policy", "none", "--data-dir",
-                      data_directory, "--report", directory / "report.json")
+    run = run_program("chain_application", "run", *options, "--nodes", 3, "--workers", worker_count, "--policy",
+                      "none", "--data-dir", data_directory, "--report", directory / "report.json")
     assert run.stdout == run_program("chain_application", "reference", *options).stdout
     return int(json.loads((directory / "report.json").read_text())["peak_rss_bytes_max"])
 
@@ -150,6 +151,19 @@ def measure_random_chain_bytes(directory: Path, data_directory: Path, commit_int
 def test_memory_bound_holds_with_incompressible_inputs_in_ram(memory_directory: Path, tmp_path: Path,
                                                               commit_interval: int, parameters: dict[str, int]) -> None:
     assert measure_random_chain_bytes(tmp_path, memory_directory / "data", commit_interval, **parameters) < 150 << 20
+
+
+@pytest.mark.memory_bound
+def test_memory_bound_holds_with_eight_workers_in_ram(memory_directory: Path, tmp_path: Path) -> None:
+    assert measure_random_chain_bytes(tmp_path, memory_directory / "data", 256, worker_count=8, step_count=200,
+                                      round_count=40, message_bytes=65536) < (100 + 8 * 4) << 20
+
+
+@pytest.mark.memory_bound
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each worker's heap keeps its own peak of messages")
+def test_memory_bound_holds_with_eight_workers_that_spill(tmp_path: Path) -> None:
+    assert measure_random_chain_bytes(tmp_path, tmp_path / "data", 20, worker_count=8, step_count=200,
+                                      round_count=40, message_bytes=65536) < (100 + 8 * 4) << 20
 
 
 @pytest.mark.memory_bound

@@ -1,11 +1,15 @@
 #include "base/buffer_cache.h"
 
+#include <pthread.h>
+
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <new>
 #include <utility>
 
 #include "base/large_block_pool.h"
+#include "base/shared_block_pool.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -19,9 +23,17 @@ constexpr std::size_t kMaxCachedBlockBytes = BufferCache::kMaxCachedBytes / 2;
 constexpr std::size_t kBaseTotalCachedBytes = std::size_t{8} << 20U;
 constexpr std::size_t kAssumedWorkerBytes = std::size_t{128} << 10U;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMinSharedBlockBytes = std::size_t{4} << 10U;
 constexpr std::size_t kMinPooledBlockBytes = std::size_t{8} << 20U;
 
 thread_local BufferCache* thread_cache = nullptr;
+/// Never destroyed, because threads may release Buffers while the process exits.
+std::atomic<SharedBlockPool*> shared_pool = nullptr;
+
+SharedBlockPool* find_shared_pool(std::size_t size_bytes) {
+  const bool is_shared_size = size_bytes >= kMinSharedBlockBytes && size_bytes <= kMaxCachedBlockBytes;
+  return is_shared_size ? shared_pool.load(std::memory_order_acquire) : nullptr;
+}
 
 /// There are 8 size classes between two powers of two, and none is narrower than 16 bytes.
 std::size_t get_class_shift(std::size_t size_bytes) { return std::max<std::size_t>(std::bit_width(size_bytes), 8) - 4; }
@@ -62,6 +74,7 @@ std::size_t BufferCache::round_size(std::size_t size_bytes) {
 
 void* BufferCache::allocate_memory(std::size_t size_bytes) {
   if (size_bytes >= kMinPooledBlockBytes) return allocate_large_block(size_bytes);
+  if (SharedBlockPool* pool = find_shared_pool(size_bytes)) return pool->allocate_memory(size_bytes);
   if (thread_cache == nullptr || size_bytes > kMaxCachedBlockBytes) return ::operator new(size_bytes);
   FreeBlock*& head = thread_cache->free_lists_[get_size_class(size_bytes)];
   if (head == nullptr) return ::operator new(size_bytes);
@@ -74,6 +87,7 @@ void* BufferCache::allocate_memory(std::size_t size_bytes) {
 
 void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept {
   if (size_bytes >= kMinPooledBlockBytes) return release_large_block(memory, size_bytes);
+  if (SharedBlockPool* pool = find_shared_pool(size_bytes)) return pool->release_memory(memory, size_bytes);
   if (thread_cache == nullptr || size_bytes > std::min(kMaxCachedBlockBytes, thread_cache->capacity_bytes_))
     return ::operator delete(memory);
   // Otherwise sizes that are no longer in use could fill the cache for good.
@@ -84,6 +98,15 @@ void BufferCache::release_memory(void* memory, std::size_t size_bytes) noexcept 
   ASAN_POISON_MEMORY_REGION(head + 1, size_bytes - sizeof(FreeBlock));
 #endif
   thread_cache->cached_bytes_ += size_bytes;
+}
+
+void BufferCache::enable_shared_pool() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    // Another thread may hold the pool's mutex during a fork.
+    pthread_atfork(nullptr, nullptr, [] { shared_pool = nullptr; });
+    shared_pool = new SharedBlockPool;
+  });
 }
 
 void BufferCache::clear() noexcept {

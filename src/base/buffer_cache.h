@@ -27,6 +27,9 @@ class BufferCache {
   /// These two use the calling thread's cache, or the heap if it has none. `size_bytes` is a result of round_size.
   [[nodiscard]] static void* allocate_memory(std::size_t size_bytes);
   static void release_memory(void* memory, std::size_t size_bytes) noexcept;
+  /// From now on, the process's blocks of 4 KiB to 2 MiB pass through one SharedBlockPool instead. That costs a lock
+  /// for each, and is for a node that holds many of them at once.
+  static void enable_shared_pool();
 
  private:
   struct FreeBlock {

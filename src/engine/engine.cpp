@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/buffer_cache.h"
 #include "graph/input_guard.h"
 #include "platform/node_lock_check.h"
 
@@ -130,6 +131,7 @@ void Engine::limit_unspilled_bytes() {
   window_.set_memory_congestion(size_bytes > limit_bytes);
   // The other half is for the steps that are computed until the checkpoint is stored.
   if (size_bytes <= limit_bytes / 2) return;
+  if (context_.platform.executor.get_worker_count() > 1) BufferCache::enable_shared_pool();
   const Step durable_step = window_.get_committed_step();
   if (window_.get_commit_step(durable_step + 1) > core_.get_reserved_step() + 1)
     checkpoint_scheduler_.request_checkpoint(durable_step);
