@@ -79,9 +79,12 @@ def test_stale_node_is_not_presented_as_current(start_cluster: StartCluster) -> 
 
 
 def test_stopped_cluster_retention_and_corruption(data_directory: Path, tmp_path: Path) -> None:
-    run_nudge("run", SMALL_WORKLOAD, "--nodes", 3, "--data-dir", data_directory, "--keep-last", 2, "--keep-every", 5)
+    # Chunks under 1 KiB are never compressed, so the segments contain the bytes of the export.
+    workload = tmp_path / "workload.toml"
+    workload.write_text(SMALL_WORKLOAD.read_text().replace("fields = 2", "fields = 1"))
+    run_nudge("run", workload, "--nodes", 3, "--data-dir", data_directory, "--keep-last", 2, "--keep-every", 5)
     location = ["--data-dir", data_directory]
-    assert run_nudge("watch", *location, "--from", 4).stdout.splitlines() == compute_reference(SMALL_WORKLOAD, 3)[3:]
+    assert run_nudge("watch", *location, "--from", 4).stdout.splitlines() == compute_reference(workload, 3)[3:]
     status = get_status(*location)
     assert (status["state"], status["committed_step"], status["min_copies"]) == ("finished", 12, 3)
     assert re.findall(r"step (\d+): 3 copies", run_nudge("verify", *location).stdout) == ["5", "10", "11", "12"]
@@ -90,10 +93,11 @@ def test_stopped_cluster_retention_and_corruption(data_directory: Path, tmp_path
         assert cause in run_nudge("export", *location, "--step", step, "--output", output_path, expected_code=1).stderr
     assert not list(tmp_path.glob("step.raw*"))
 
-    expected = export_reference(SMALL_WORKLOAD, 3, 12, tmp_path / "reference.raw")
+    expected = export_reference(workload, 3, 12, tmp_path / "reference.raw")
     shutil.rmtree(data_directory / "n00")
     assert "step 12: 2 copies" in run_nudge("verify", *location, expected_code=1).stdout
     field_bytes = expected[-64:]
+    assert any(field_bytes in path.read_bytes() for path in (data_directory / "n01").glob("*.segment"))
     for path in (data_directory / "n01").iterdir():
         path.write_bytes(path.read_bytes().replace(field_bytes, bytes(byte ^ 1 for byte in field_bytes)))
     assert re.search(r"step 12: 1 copies.*corrupt", run_nudge("verify", *location, expected_code=1).stdout)
