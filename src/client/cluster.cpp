@@ -100,12 +100,15 @@ Cluster::Cluster(ClusterLocation location)
 
 Cluster::~Cluster() { end_session(); }
 
-StoredCluster Cluster::open_directories() { return open_pinned_directories(location_.directories); }
+StoredCluster Cluster::open_directories() {
+  StoredCluster stored = open_pinned_directories(location_.directories);
+  stored.omit_unconfirmed_commits();
+  return stored;
+}
 
 StoredCluster Cluster::open_pinned_directories(const std::vector<std::filesystem::path>& directories) {
   StoredCluster stored(directories, needed_step_);
   if (!stored.has_run()) return stored;
-  stored.omit_unconfirmed_commits();
   const StoredRun& run = stored.get_run();
   // Before the first commit, another founding may supersede the stored one.
   const bool has_commit = run.committed_step > parse_retention_state(run.variables).origin_step;
@@ -122,7 +125,7 @@ void Cluster::read_directory_commits(const StoredCluster& stored, Step first_ste
   TimePoint check_time = get_time();
   stored.read_commits(first_step, [&](const CommitRecord& commit) {
     if (get_time() - check_time > kDirectoryCheckInterval) {
-      static_cast<void>(open_directories());
+      static_cast<void>(open_pinned_directories(location_.directories));
       check_time = get_time();
     }
     return consume_commit(commit);
@@ -457,12 +460,12 @@ RunIdentity Cluster::get_run_identity() {
     if (const std::optional<StoredCluster> archive = open_known_archive()) return archive->get_run().identity;
     throw;
   }
-  return open_directories().get_run().identity;
+  return open_pinned_directories(location_.directories).get_run().identity;
 }
 
 Variables Cluster::get_variables() {
   if (std::optional<StatusReply> reply = query_without_directories()) return std::move(reply->variables);
-  return open_directories().get_run().variables;
+  return open_pinned_directories(location_.directories).get_run().variables;
 }
 
 PollResult Cluster::poll_commits(Step& next_step, bool needs_totals, const CommitConsumer& consume_commit) {

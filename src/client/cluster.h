@@ -112,8 +112,9 @@ class Cluster {
 
   void begin_session(const Address& address);
 
-  /// Throws Error if the directories hold another run than the pinned one.
+  /// Omits the unconfirmed commits, which may scan the segments. Throws like open_pinned_directories.
   [[nodiscard]] StoredCluster open_directories();
+  /// Throws Error if the directories hold another run than the pinned one.
   [[nodiscard]] StoredCluster open_pinned_directories(const std::vector<std::filesystem::path>& directories);
   /// The archive that the nodes have named, if this machine has it. The run may be further than it shows.
   [[nodiscard]] std::optional<StoredCluster> open_known_archive();

@@ -15,6 +15,7 @@
 #include "consensus/directory_key.h"
 #include "consensus/directory_stamp.h"
 #include "consensus/disk_label.h"
+#include "consensus/log_file.h"
 #include "consensus/marked_steps.h"
 #include "consensus/prune_marks.h"
 #include "consensus/stored_settings.h"
@@ -65,16 +66,27 @@ Step find_last_archived_step(const StoredRun& run) {
   }
 }
 
-/// The runs on `disks`. A log that may be from a backup does not count as intact.
+/// The runs on `disks`. A log that may be from a backup, or may have lost its last entry, does not count as intact.
 std::vector<StoredRun> read_original_runs(const std::vector<Disk*>& disks) {
   std::vector<StoredRun> runs;
   for (Disk* disk : disks) {
     std::optional<StoredRun> run = read_stored_run(*disk);
     if (!run) continue;
-    run->is_log_intact &= read_log_provenance(*disk, read_stored_log(*disk)) == Provenance::kOriginal;
+    run->is_log_intact &= read_log_provenance(*disk, read_stored_log(*disk)) == Provenance::kOriginal &&
+                          !read_log_file(*disk).has_unreadable_tail;
     runs.push_back(std::move(*run));
   }
   return runs;
+}
+
+/// True if one of `disks`, which hold `runs`, has lost records of `commit`, which were synced on 3 disks before it was
+/// logged. That disk may have been rolled back, together with its log.
+bool has_lost_records(const std::vector<Disk*>& disks, const std::vector<StoredRun>& runs, const StoredRun& latest,
+                      const CommitRecord& commit) {
+  const std::size_t absent_count = std::ranges::count_if(latest.servers, [&](const Server& server) {
+    return server.is_voter && std::ranges::count(runs, server.disk, &StoredRun::disk) == 0;
+  });
+  return OfflineReader(disks, 1).count_listed_copies(commit) + absent_count < kReplicaCount;
 }
 
 struct LatestRun {
@@ -167,13 +179,17 @@ StoredCluster::StoredCluster(const std::vector<std::filesystem::path>& directori
 
 void StoredCluster::omit_unconfirmed_commits() {
   if (!run_ || acknowledged_step_ >= node_step_ || is_archived(node_step_) || archive_end_) return;
-  const Step step = std::max(acknowledged_step_, find_confirmed_step(read_original_runs(node_disks_), *run_));
+  const std::vector<StoredRun> runs = read_original_runs(node_disks_);
+  const Step step = std::max(acknowledged_step_, find_confirmed_step(runs, *run_));
   if (step >= node_step_ || needed_step_ > step) return;
   // The archive is a further copy of its commits.
   if (find_last_archived_step(*run_) > step || (archive_ != nullptr && archived_steps_.back() > step)) return;
   const Retention retention(run_->settings, run_->variables, step);
   // The log drops a step only after a later one was acknowledged.
   if (step > retention.get_logged_state().origin_step && !retention.is_saved(step)) return;
+  // An acknowledged commit is in the log of every voter, so with 5 it is still in 3 after the rollback of 2 disks.
+  const bool has_few_voters = count_voters(run_->servers) < kMinNodeCount + 2;
+  if (has_few_voters && has_lost_records(node_disks_, runs, *run_, read_commit(node_step_))) return;
   retention_ = retention;
   unconfirmed_step_ = std::exchange(node_step_, step);
   run_->committed_step = step;

@@ -70,8 +70,9 @@ LogFileContents parse_log_file(const Buffer& contents) {
     }
   }
   LogFileContents log{.state = replay_log(*version, *state_payload, reader.read_records())};
+  log.has_unreadable_tail = reader.get_offset() != contents.size();
   if (*version == 1) {
-    log.is_intact = reader.get_offset() == contents.size();
+    log.is_intact = !log.has_unreadable_tail;
     log.is_corrupt = reader.has_wrong_checksum();
   } else {
     log.is_intact = !marks.empty() && std::ranges::max(marks) <= reader.get_offset();

@@ -21,6 +21,8 @@ struct LogFileContents {
   std::optional<ReplicatedState> state;
   bool is_intact = false;   ///< The file exists and has every entry that it had synced.
   bool is_corrupt = false;  ///< The file exists, and has lost entries or one of its sync marks.
+  /// The file ends with an unreadable record. Above the sync marks, it may still have been synced.
+  bool has_unreadable_tail = false;
 };
 
 /// Blocking. Throws Error on a newer format.

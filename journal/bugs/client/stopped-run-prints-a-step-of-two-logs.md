@@ -22,8 +22,7 @@ often has one more commit, written but not yet synced. A resume prints all steps
 | Limit only `watch` and `run` | `status` and `list-steps` would call those steps committed and saved. |
 | Refuse `export --step` of such a step | `stop` names it as the step of the resume, and its records are on 3 disks. |
 
-**Limit.** If all nodes crash and one of exactly 3 disks is then rolled back to a file system snapshot of the last 1.5 s, its log looks like that of a slow node.
-Readers then omit the steps after it until the next resume, which keeps them.
+**Limit.** A log that has lost its last entries can [hide acknowledged steps](damaged-log-hides-acknowledged-steps.md).
 
 **Cost.** Only if the logs are ahead of the histories, a reader reads each log again, and may look into the archive for up to 5 s. Offline `status` can now
 show an earlier step than the resume.
