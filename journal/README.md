@@ -176,7 +176,8 @@ backups apart), `packaging`, `retention` and `slurm`.
 - [planted-faults](planted-faults.md): proving that the tests can fail.
 - [promise-audit](promise-audit.md): checking the guarantees on real processes.
 - [promises](promises.md): the list of promises, and their audits.
-- [loosened-tests](loosened-tests.md): a review of tests that changed with the balancer.
+- [loosened-tests](loosened-tests.md): independent reviews of the tests that changed.
+- [contradictions](contradictions.md): statements of the manual that disagreed, and which of them changed.
 - [command-line-review](command-line-review.md): using the commands from the manual alone.
 - [porting-from-the-manual](porting-from-the-manual.md): writing a program from the manual alone.
 - [manual-for-newcomers](manual-for-newcomers.md): a cylindrical model and a campaign from the manual alone.

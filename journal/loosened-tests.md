@@ -100,3 +100,17 @@ A model that had not changed them read each difference.
 | `test_error_in_a_print_statement_ends_the_simulation` | It must pass, also with `reference`, and the program prints after its run. The timeout of 10 s became the usual one. | Stricter. The timeout only detects a deadlock. |
 | `test_live_run_leaves_the_text_logs_of_its_snapshot` | It must pass for `stderr.log`. | Stricter. |
 | `import_application.cpp`, `changing_application.cpp`, `verbose_application.cpp` | They have new input keys. | As strict: the defaults give the former behavior. |
+
+## The tests that changed with the fixes of stops, memory and the limiter
+
+Model testers that had not changed them compared each with 3d69ded9.
+
+| test | what had changed | verdict |
+|---|---|---|
+| `test_end_of_paused_run.py` | A watch is compared with all lines of `run` again. | Stricter: the allowance of 8 extra lines is gone. |
+| `test_paused_stop.py`, `test_archive_retries.py`, `test_recover_keeps_segments.py` | They read the last logged step from the logs, and no longer from an offline `status`. | As strict. `test_unconfirmed_commits.py` checks `status` in that state. |
+| `test_stop_during_rewind.py` | The node's death is deterministic, and the step is verified. | Stricter. |
+| The `srun` mock of `test_job_script_scale.py` | It knows the new monitors. | As strict. It does not check that each host has both of its monitors. |
+| `KeepsTheSecondOrderInTheMeanBesidePositiveNoise` | Its ratio of 16 relied on a large coarse error, and became a bound on both errors. | Stricter in both errors. The first form admitted a ratio of 10, so its factor fell from 1.6 to 1.1, which gives 14.5. |
+| `AuditGuardsEachBlockOnceAndKeepsNoCopy`, `start_run_with_spill_fault` | The block is filled with ones, and the helper has a step count. | As strict. The tests of memory in RAM assert 150 MiB, as before, although the bound is 100. |
+| `test_stalls.py` | It had passed without the health monitor, and now waits for a decision. | Stricter. |
