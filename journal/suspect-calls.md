@@ -54,7 +54,7 @@ The lost loans replace the rule that announced all compute tasks of the interrup
 still cannot fail a correct run.
 
 **A fifth node.** An owner may start a backup before it can know of the thief's death, as after a forwarded loan. Both then left in one epoch, which counted as one loss, and 5 nodes ended. Waiting with
-backups while the thief's link is closed did not change that case, and was removed. Announcing all backups, or all replayed work after a double loss, would tax runs without a fatal task. [Probes](#probes) solved it.
+backups while the thief's link is closed did not change that case, and was removed. Announcing all backups, or all replayed work after a double loss, would tax runs without a fatal task. [Probes](#probes) solved it, and were removed.
 
 If *every* borrowed task is fatal, 14 to 16 of 16 nodes end, in the traced run before any new epoch, as they do if every patch has a fatal task. All owners lend at once, so no
 rule that reacts to a loss can bound that. With `--policy shuffle`, a patch changes its owner, which then forgot the losses: 6 to 15 nodes ended. [Many more seeds](bugs/engine/task-that-ends-its-thieves.md) found two further causes.
@@ -64,6 +64,8 @@ node's watchers, whose links are open already.
 
 ## Probes
 
+These were built and then removed, because they [changed the results of correct programs](bugs/engine/probe-moves-file-offsets.md). The text describes them as built.
+
 **Problem.** Up to the fourth death, a fatal task and four unrelated failures during a correct one give the survivors the same history. Failing then blames the correct task, and running it again ends
 a fifth node. No rule over that history can avoid both, so the runtime needs an execution that cannot end a node.
 
@@ -71,7 +73,7 @@ a fifth node. No rule over that history can avoid both, so the runtime needs an 
 |---|---|
 | A new process that replays the saved task | It has its own threads, but must build the application again, and covers only tasks. Not built. |
 | A child for every suspect call | A fork takes milliseconds, and two ordinary failures can make thousands of calls suspect. Not built. |
-| **Chosen:** a fork inside the call's scope, after two losses in the call or four of nodes | It covers all four kinds of call. The child exits where the scope ends, and volunteers for the out-of-memory killer. |
+| **Built:** a fork inside the call's scope, after two losses in the call or four of nodes | It covers all four kinds of call. The child exits where the scope ends, and volunteers for the out-of-memory killer. |
 
 A block or a message may lie in a link's shared memory, so the child first replaces those mappings with copies. Otherwise it would apply a task twice, or release a message that its parent still reads.
 The simulator does not fork: it runs the call once, and a simulated kill throws instead of ending the node.
@@ -86,6 +88,8 @@ Simulated, with 16 nodes and one fatal task, under `--policy shuffle`:
 The healthy path is unchanged: 12 simulated steps of `campaign.toml` on 24 nodes end at 12.134449 s before and 12.134450 s after, with the changes of lending.
 
 The fifth and sixth nodes came from heirs that lent the task, and then ran its backup.
+
+Of these changes, the barrier, the protected voters and the rule against loans of re-runs remain. A new attempt should use a new process, which shares no descriptor or lock with a node.
 
 ## On separate machines
 

@@ -4,6 +4,7 @@
 //                        "borrowed_task" fails only on a copy of a patch, and "any_task" in every step.
 //   NUDGE_TEST_PATCH     a patch id. build_stage and finish_stage then fail only in that patch.
 //   NUDGE_TEST_MARKER    a path. Only the first execution fails, and creates it.
+#include <fcntl.h>
 #include <nudge/main.h>
 #include <nudge/mesh.h>
 #include <sys/syscall.h>
@@ -57,6 +58,17 @@ void wait_for_release() {
   while (!std::filesystem::exists(directory / "release")) std::this_thread::sleep_for(std::chrono::milliseconds(10));
 }
 
+const int kTableDescriptor = open("/proc/self/exe", O_RDONLY | O_CLOEXEC);
+
+/// A correct call. Like a Fortran unit, it expects the file's offset to be where this process has left it.
+void read_table() {
+  static std::atomic<off_t> cached_offset = 0;
+  char byte = 0;
+  if (lseek(kTableDescriptor, 0, SEEK_CUR) != cached_offset || read(kTableDescriptor, &byte, 1) != 1)
+    throw std::runtime_error("the offset of the table differs from the cached offset");
+  ++cached_offset;
+}
+
 [[gnu::noinline]] void fail_if_selected() {
   const std::string failure = read_variable("NUDGE_TEST_FAILURE");
   const std::string marker_path = read_variable("NUDGE_TEST_MARKER");
@@ -75,7 +87,8 @@ void wait_for_release() {
   if (failure == "_exit") _exit(0);
   if (failure == "exit_in_thread") std::thread([] { std::quick_exit(0); }).join();
   if (failure == "long_task") std::this_thread::sleep_for(std::chrono::seconds(5));
-  if (failure == "wait_for_release") wait_for_release();
+  if (failure == "read_table") read_table();
+  if (failure == "wait_for_release" || failure == "read_table") wait_for_release();
   if (failure == "hung_disk") is_disk_hung = true;
   while (failure == "hang") pause();
 }

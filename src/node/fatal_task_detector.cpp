@@ -1,7 +1,5 @@
 #include "node/fatal_task_detector.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <mutex>
 
@@ -13,10 +11,8 @@ namespace {
 
 /// With two intervals between stored steps, more than a node computes ahead in a recomputation.
 constexpr std::uint64_t kMinLeadStepCount = 8;
-/// After this many recent losses of nodes, a call is probed after one loss in it, or two of its patch's owners.
-constexpr std::size_t kMaxLostNodeCount = 4;
-/// A call that has ended this many absent nodes is not probed again, since it may end the parent of its probe too.
-constexpr std::size_t kMaxLastingLossCount = 3;
+/// A call fails the run once this many nodes that were lost in it have not returned.
+constexpr std::size_t kMaxLastingLossCount = 2;
 constexpr const char* kLossCause = "was running when its node was lost, as by SIGKILL from the out-of-memory killer,";
 /// The epoch whose incidents precede this variable in the log. The end of the recovery shows that too, but it may need
 /// the workers that wait for it.
@@ -177,38 +173,18 @@ void FatalTaskDetector::publish_calls_of(const Member& lost_member, const Incide
     context_.control.submit_variable(kIncidentVariables[lost_member.name].create_command(incidents));
 }
 
-void FatalTaskDetector::publish_killed_probe(const RunningCall& call) {
-  const Member& self = view_->get_members()[view_->find_rank(context_.messenger.get_self()).value()];
-  const Incident incident{.kind = Incident::Kind::kLoss,
-                          .node_name = "a child process of " + self.name,
-                          .epoch = view_->get_epoch(),
-                          .step = call.step,
-                          .task = call.description,
-                          .cause = kLossCause};
-  context_.control.submit_variable(kIncidentVariables[incident.node_name].create_command({incident}));
-}
-
 std::uint64_t FatalTaskDetector::on_call_begin(const ApplicationCall& call) {
   const auto describe_call = [&] { return call.describe_call(context_.application, true); };
-  const ActivationId activation{call.state.get_id(), call.get_step()};
   if (const std::shared_lock guard(mutex_);
-      !suspect_calls_.contains_call(context_.application, activation, describe_call))
+      !suspect_calls_.contains_call(context_.application, {call.state.get_id(), call.get_step()}, describe_call))
     return 0;
   const std::uint64_t serial = ++last_serial_;
-  const auto probe = std::make_shared<std::optional<ProbeOrder>>();
-  context_.platform.executor.block_worker(
-      [this, serial, activation, probe,
-       running = RunningCall{call.get_step(), describe_call()}](Executor::ResumeFunction resume_worker) {
-        own_calls_[serial] = {.call = running,
-                              .activation = activation,
-                              .resume_worker = std::move(resume_worker),
-                              .probe = probe,
-                              .block_time = context_.platform.clock.get_time()};
-        announce_call(serial);
-      });
-  absl::Cleanup end_failed_call = [&] { on_call_end(serial); };
-  if (probe->has_value()) run_probe(**probe, serial);
-  std::move(end_failed_call).Cancel();
+  context_.platform.executor.block_worker([this, serial, running = RunningCall{call.get_step(), describe_call()}](
+                                              Executor::ResumeFunction resume_worker) {
+    own_calls_[serial] = {
+        .call = running, .resume_worker = std::move(resume_worker), .block_time = context_.platform.clock.get_time()};
+    announce_call(serial);
+  });
   return serial;
 }
 
@@ -216,17 +192,6 @@ void FatalTaskDetector::on_call_end(std::uint64_t serial) {
   context_.platform.executor.post_from_worker([this, serial] {
     context_.messenger.send_to_all(own_calls_.extract(serial).mapped().witnesses, Announcement{serial});
   });
-}
-
-void FatalTaskDetector::run_probe(const ProbeOrder& probe, std::uint64_t serial) {
-  Executor& executor = context_.platform.executor;
-  const ProbeResult result = executor.probe_call(timeouts_.probe_stall, [this, &executor, serial, probe] {
-    executor.post_from_worker([this, serial] { publish_killed_probe(own_calls_.at(serial).call); });
-    throw_error("{}. It has also ended a child process that ran it alone", probe.suspicion);
-  });
-  if (result != ProbeResult::kInconclusive) return;
-  if (probe.fails_if_inconclusive) throw Error(probe.suspicion);
-  has_inconclusive_probe_ = true;
 }
 
 void FatalTaskDetector::schedule_announcement(std::uint64_t serial, TimePoint time) {
@@ -252,27 +217,10 @@ void FatalTaskDetector::announce_call(std::uint64_t serial) {
   // A node that was paused or restarted has had the delay to return.
   const std::vector<Incident> lasting_losses = log.list_lasting_losses(own.call.description, returned_ids_);
   if (lasting_losses.size() >= kMaxLastingLossCount) return release_call(serial, describe_losses(lasting_losses));
-  *own.probe = plan_probe(own, log, lasting_losses.size());
   // The end goes to the same members, even in a later epoch.
   own.witnesses = find_witnesses();
   context_.messenger.send_to_all(own.witnesses, Announcement{serial, own.call});
   own.timer = clock.start_timer(timeouts_.announcement, [this, serial] { release_call(serial, {}); });
-}
-
-std::optional<FatalTaskDetector::ProbeOrder> FatalTaskDetector::plan_probe(const OwnCall& own, const IncidentLog& log,
-                                                                           std::size_t lasting_loss_count) const {
-  const std::vector<Incident> losses = log.list_losses_in(own.call.description);
-  if (losses.size() >= 2) return ProbeOrder{describe_losses(losses), lasting_loss_count >= 2};
-  // Each probe of an application that cannot run in a child process would cost RecoveryTimeouts::probe_stall.
-  if (has_inconclusive_probe_) return std::nullopt;
-  if (!log.has_killed_probe(own.call.step) &&
-      (suspect_calls_.count_lost_nodes() < kMaxLostNodeCount ||
-       (losses.empty() && !suspect_calls_.has_lost_two_owners(context_.application, own.activation))))
-    return std::nullopt;
-  return ProbeOrder{
-      losses.empty()
-          ? "several nodes were lost before this step was committed, as by SIGKILL from the out-of-memory killer"
-          : describe_losses(losses)};
 }
 
 void FatalTaskDetector::release_call(std::uint64_t serial, const std::string& refusal) {

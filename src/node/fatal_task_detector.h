@@ -14,8 +14,7 @@
 namespace nudge {
 
 /// Each node announces its SuspectCalls to two other members, the *witnesses*, before they run. Those add the running
-/// calls of a lost member to the IncidentLog. Such a call is then *probed*: it runs in a child process first, and fails
-/// the step if that is killed.
+/// calls of a lost member to the IncidentLog.
 class FatalTaskDetector final : private CallListener {
  public:
   /// Incidents before `first_epoch` are ignored. Zero stands for the result of find_first_epoch.
@@ -36,40 +35,28 @@ class FatalTaskDetector final : private CallListener {
     std::string description;  ///< Empty once the call has ended.
     NUDGE_FIELDS(step, description)
   };
-  struct ProbeOrder {
-    std::string suspicion;  ///< The start of the error message.
-    bool fails_if_inconclusive = false;
-  };
   /// A call of this node, from its announcement to its end.
   struct OwnCall {
     RunningCall call;
-    ActivationId activation;
     std::vector<NodeId> witnesses;
     Executor::ResumeFunction resume_worker;  ///< Empty once it has been called.
     TimerId timer;
-    std::shared_ptr<std::optional<ProbeOrder>> probe;  ///< The worker reads it once it has been resumed.
-    TimePoint block_time;                              ///< When its worker was blocked.
+    TimePoint block_time;  ///< When its worker was blocked.
   };
 
   // On the workers.
   [[nodiscard]] std::uint64_t on_call_begin(const ApplicationCall& call) override;
   void on_call_end(std::uint64_t serial) override;
-  /// Throws Error if the call is not to run.
-  void run_probe(const ProbeOrder& probe, std::uint64_t serial);
 
   /// True if the log has an entry that follows the witnesses' incidents of this epoch.
   [[nodiscard]] bool are_incidents_logged() const;
   void schedule_announcement(std::uint64_t serial, TimePoint time);
   void announce_call(std::uint64_t serial);
-  [[nodiscard]] std::optional<ProbeOrder> plan_probe(const OwnCall& own, const IncidentLog& log,
-                                                     std::size_t lasting_loss_count) const;
   /// The call fails with `refusal` instead of running, unless that is empty.
   void release_call(std::uint64_t serial, const std::string& refusal);
   /// A fatal task may have caused the recomputation. It runs again soon after `durable_step` has reached the last
   /// commit.
   void suspect_steps_after_recomputation(Step durable_step);
-  /// The nodes may restart for a recomputation before the step fails, and would then forget `call`.
-  void publish_killed_probe(const RunningCall& call);
   void publish_calls_of(const Member& lost_member, const IncidentLog& log);
   /// The receivers of this node's heartbeats, whose links are open already.
   [[nodiscard]] const std::vector<NodeId>& find_witnesses();
@@ -93,7 +80,6 @@ class FatalTaskDetector final : private CallListener {
   Timer barrier_timer_;  ///< On the root.
 
   std::atomic<std::uint64_t> last_serial_ = 0;
-  std::atomic<bool> has_inconclusive_probe_ = false;
   std::shared_mutex mutex_;
   SuspectCalls suspect_calls_;  ///< Changes under the node lock and `mutex_`.
 };

@@ -95,12 +95,6 @@ std::vector<Incident> IncidentLog::list_open_losses() const {
   return losses;
 }
 
-bool IncidentLog::has_killed_probe(Step step) const {
-  return std::ranges::any_of(incidents_, [&](const Incident& incident) {
-    return incident.is_killed_probe() && is_open(incident) && incident.step <= step;
-  });
-}
-
 std::vector<std::string> IncidentLog::list_warnings() const {
   std::vector<std::string> warnings;
   for (const Incident& incident : incidents_) {

@@ -26,8 +26,6 @@ struct Incident {
     kLoss,  ///< The node was lost without a report while the task ran. See FatalTaskDetector.
   };
 
-  /// A kLoss of the child process of a probe, which has no id.
-  [[nodiscard]] bool is_killed_probe() const { return kind == Kind::kLoss && node_id == NodeId{}; }
   [[nodiscard]] bool is_crash() const { return kind == Kind::kCrash || kind == Kind::kOutOfMemory; }
   [[nodiscard]] std::string format_message() const { return format_fault(task, cause) + " on " + node_name; }
   [[nodiscard]] bool has_same_task(const Incident& other) const { return !task.empty() && task == other.task; }
@@ -71,8 +69,6 @@ class IncidentLog {
   /// True if the incarnation has crashed or abandoned a task.
   [[nodiscard]] bool has_reported_fault(NodeId id) const;
   [[nodiscard]] std::vector<Incident> list_open_losses() const;
-  /// True if a call of `step` or of an earlier open one has ended its probe, so that the run will fail.
-  [[nodiscard]] bool has_killed_probe(Step step) const;
   /// One line for each overdue task of a member.
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 

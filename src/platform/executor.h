@@ -8,7 +8,6 @@
 #include <string>
 
 #include "base/ids.h"
-#include "platform/call_probe.h"
 #include "platform/call_scope.h"
 
 namespace nudge {
@@ -79,9 +78,6 @@ class Executor {
   virtual void post_from_worker(std::function<void()> callback) { post_callback(std::move(callback)); }
   /// As post_from_worker, but waits until the argument of `request` is called. Throws Error if the node stops first.
   virtual void block_worker(std::function<void(ResumeFunction)> request) = 0;
-  /// From the CallListener: see probe_call_in_child. Calls `on_kill`, which throws, instead of returning kKilled. A
-  /// simulated worker runs the call only once, and kill_simulated_probe calls `on_kill` from inside it.
-  [[nodiscard]] virtual ProbeResult probe_call(Duration stall_timeout, std::function<void()> on_kill) = 0;
   /// See CallSlot::inspect_call. Does nothing if the workers are not threads.
   virtual void inspect_call(std::size_t /*worker_index*/,
                             const std::function<void(const ApplicationCall&)>& /*inspect*/) const {}

@@ -146,22 +146,11 @@ void ThreadExecutor::block_worker(std::function<void(ResumeFunction)> request) {
   while (result.wait_for(kBlockedWorkerPollInterval) != std::future_status::ready) {
     if (!is_active()) throw_error("the node has stopped");
     // The wait does not count toward the task timeout.
-    count_own_progress();
+    for (const auto& worker : workers_) {
+      if (worker->call_slot == CallSlot::find_for_this_thread()) ++worker->progress_count;
+    }
   }
   if (const std::string error = result.get(); !error.empty()) throw Error(error);
-}
-
-ProbeResult ThreadExecutor::probe_call(Duration stall_timeout, std::function<void()> on_kill) {
-  const ProbeResult result = probe_call_in_child(stall_timeout);
-  if (result == ProbeResult::kKilled) on_kill();
-  count_own_progress();
-  return result;
-}
-
-void ThreadExecutor::count_own_progress() {
-  for (const auto& worker : workers_) {
-    if (worker->call_slot == CallSlot::find_for_this_thread()) ++worker->progress_count;
-  }
 }
 
 // On a contended host, polling prolongs the stalls of the whole virtual machine. See journal/stalled-threads.md.

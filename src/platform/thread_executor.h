@@ -31,7 +31,6 @@ class ThreadExecutor final : public Executor {
   void post_callback(std::function<void()> callback) override { loop_.post(std::move(callback)); }
   void set_call_listener(CallListener* listener) override { call_listener_ = listener; }
   void block_worker(std::function<void(ResumeFunction)> request) override;
-  [[nodiscard]] ProbeResult probe_call(Duration stall_timeout, std::function<void()> on_kill) override;
   [[nodiscard]] const WorkerMonitor& get_monitor() const { return monitor_; }
 
   /// Before run_with_loop. If `processors` is not empty, each worker binds itself to the element at its index.
@@ -53,8 +52,6 @@ class ThreadExecutor final : public Executor {
  private:
   struct Worker;
 
-  /// Restarts the task timeout of the calling worker.
-  void count_own_progress();
   void run_worker(Worker& worker);
   void run_jobs(Worker& worker, BufferCache& buffer_cache);
   /// Acquires the node lock, unless it returns a job that the worker can start without it.

@@ -24,8 +24,6 @@ struct RecoveryTimeouts {
   Duration announcement = std::chrono::milliseconds(500);
   /// After a loss, for the witnesses to submit its calls to the log, if the recovery takes longer.
   Duration incident_publication = std::chrono::seconds(1);
-  /// A probe that uses no CPU time for this long is inconclusive. See probe_call_in_child.
-  Duration probe_stall = std::chrono::seconds(10);
 };
 
 }  // namespace nudge

@@ -37,12 +37,6 @@ void SuspectCalls::on_commit(Step step) {
   uncommitted_loss_count_ = 0;
 }
 
-std::size_t SuspectCalls::count_lost_nodes() const {
-  std::size_t count = 0;
-  for (const Loss& loss : losses_) count += loss.node_ids.size();
-  return count;
-}
-
 bool SuspectCalls::contains_call(const Application& application, ActivationId id,
                                  absl::FunctionRef<std::string()> describe_call) const {
   if (lost_loans_.contains(id)) return true;
@@ -53,13 +47,6 @@ bool SuspectCalls::contains_call(const Application& application, ActivationId id
   // A fatal call blocks the commit. The rules below miss it if this node lags, or has missed a table.
   if (uncommitted_loss_count_ > kMinLossCount) return id.step <= losses_.back().step + kSuspectExtraStepCount;
   const auto has_lost_patch = [&](const Loss& loss) { return has_lost_owner(loss, application, id); };
-  return std::cmp_greater_equal(std::ranges::count_if(losses_, has_lost_patch), kMinLossCount);
-}
-
-bool SuspectCalls::has_lost_two_owners(const Application& application, ActivationId id) const {
-  const auto has_lost_patch = [&](const Loss& loss) {
-    return !loss.table.maps.empty() && has_lost_owner(loss, application, id);
-  };
   return std::cmp_greater_equal(std::ranges::count_if(losses_, has_lost_patch), kMinLossCount);
 }
 

@@ -35,8 +35,6 @@ class SuspectCalls {
 
   /// Of the epochs that followed a loss. Each is forgotten a few commits after its step.
   [[nodiscard]] std::size_t get_loss_count() const { return losses_.size(); }
-  /// The nodes that those epochs have lost.
-  [[nodiscard]] std::size_t count_lost_nodes() const;
   [[nodiscard]] bool has_uncommitted_loss() const { return uncommitted_loss_count_ > 0; }
   /// True if `contains_call` may be true.
   [[nodiscard]] bool has_suspects() const {
@@ -44,8 +42,6 @@ class SuspectCalls {
   }
   [[nodiscard]] bool contains_call(const Application& application, ActivationId id,
                                    absl::FunctionRef<std::string()> describe_call) const;
-  /// Ignores the forgotten losses.
-  [[nodiscard]] bool has_lost_two_owners(const Application& application, ActivationId id) const;
 
  private:
   /// A single loss is usually the fault of a machine.

@@ -20,12 +20,6 @@ constexpr Duration kMaxDelay = Duration::max() / 4;
 constexpr std::size_t kTypicalThreadCount = 16;
 constexpr Duration kSpeedPeriod = std::chrono::milliseconds(500);
 
-struct SimulatedProbe {
-  std::uint64_t call_count = 0;  ///< CallSlot::get_call_count during the call.
-  std::function<void()> on_kill;
-};
-thread_local std::optional<SimulatedProbe> last_probe;
-
 }  // namespace
 
 SimulatedCpu::SimulatedCpu(Timeline& timeline, const HardwareProfile& profile, std::size_t worker_count, double speed,
@@ -358,15 +352,6 @@ void SimulatedCpu::block_worker(std::function<void(ResumeFunction)> request) {
   if (!is_halted_) worker.coroutine->suspend();
   if (is_halted_) throw_error("the node has stopped");
   if (!worker.resume_error.empty()) throw Error(worker.resume_error);
-}
-
-ProbeResult SimulatedCpu::probe_call(Duration /*stall_timeout*/, std::function<void()> on_kill) {
-  last_probe = {CallSlot::get_for_this_thread().get_call_count() + 1, std::move(on_kill)};
-  return ProbeResult::kReturned;
-}
-
-void kill_simulated_probe() {
-  if (last_probe && last_probe->call_count == CallSlot::get_for_this_thread().get_call_count()) last_probe->on_kill();
 }
 
 void SimulatedCpu::abort_blocked_jobs() {

@@ -42,7 +42,6 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   void set_call_listener(CallListener* listener) override { call_listener_ = listener; }
   void post_from_worker(std::function<void()> callback) override;
   void block_worker(std::function<void(ResumeFunction)> request) override;
-  [[nodiscard]] ProbeResult probe_call(Duration stall_timeout, std::function<void()> on_kill) override;
 
   [[nodiscard]] bool are_all_workers_awake() const override { return awake_count_ == workers_.size(); }
   [[nodiscard]] WorkerTimes measure_worker_times() const override;
@@ -126,8 +125,8 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   /// Completes the worker's job and starts the next. Returns true if that one may complete in the same event.
   bool advance_worker(std::size_t worker_index);
   void run_job(Worker& worker, Job& job);
-  /// Runs the worker's coroutine until it blocks or ends.
   void add_callback_time(Duration time);
+  /// Runs the worker's coroutine until it blocks or ends.
   void continue_job(Worker& worker);
   [[nodiscard]] Duration get_job_duration(const JobProgress& progress) const;
   void charge_worker_time(Worker& worker, Duration duration);
@@ -165,8 +164,5 @@ class SimulatedCpu final : public Clock, public Executor, public WorkerMonitor {
   std::size_t awake_count_ = 0;
   std::size_t preemption_count_ = 0;
 };
-
-/// For a simulated call that kills its process. Throws Error if the call is a probe, whose node then survives.
-void kill_simulated_probe();
 
 }  // namespace nudge

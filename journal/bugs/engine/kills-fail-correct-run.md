@@ -25,6 +25,5 @@ If a supervisor restarts the nodes, a task that causes SIGKILL is retried withou
 **Tests.** `test_kills_during_one_correct_task_do_not_fail_the_run`, `LossesOfNodesThatReturnOnlyDelayATask`, `TwoLossesInOneTaskFailTheRunUnlessANodeReturns` and
 `LossOfAnotherNodeIsNoEvidenceOfALongTask`. `test_task_that_causes_sigkill_is_named_and_ends_at_most_four_nodes` has its former form again.
 
-**Fourth fix.** The task is now [probed in a child process](../../suspect-calls.md#probes) after the delay, which removes both costs above. A correct task is still blamed if three nodes were lost in it and stay away,
-or two and it cannot run in a child. The tests are `CorrectTaskIsNotBlamedForNodesThatStayAbsent` and those of `test_call_probes.py`.
-`CorrectTaskIsNotBlamedForThreeNodesThatStayAbsent` is the expected failure. A task whose kill also takes the parent of its probe now ends 5 nodes instead of 4.
+**A fourth fix, undone.** A [probe in a child process](../../suspect-calls.md#probes) removed both costs above, but [caused wrong results](probe-moves-file-offsets.md).
+`CorrectTaskIsNotBlamedForNodesThatStayAbsent` and two tests of `test_suspect_calls.py` are the expected failures.

@@ -8,8 +8,8 @@
 - **Test:** `IncidentLogTest.FirstEpochIsThatOfTheInvocation`.
 
 The tester's script later failed in its set-up, in 3 of 3 runs: it asks the first node whose watchdog lives for the status, and that node was waiting to rejoin, as documented, without a listening port.
-The run meanwhile retried the task after ever longer delays. Now a [probe](../../suspect-calls.md#probes) fails the run after the first delay and 4 or 5 kills, and all nodes exit. The test is
+The run meanwhile retried the task after ever longer delays. A [probe](../../suspect-calls.md#probes) failed the run after the first delay and 4 or 5 kills, but was removed. The expected failure is
 `test_task_that_causes_sigkill_fails_the_run_although_its_nodes_restart`.
 
-The fifth kill is that of a restarted heir, which runs the task before the incident is in its log. Holding all calls of a new member until then was tried, and removed:
+The fifth kill was that of a restarted heir, which runs the task before the incident is in its log. Holding all calls of a new member until then was tried, and removed:
 `CommitsContinueWhileANodeRestartsEverySecond` then saw seconds without a commit.
