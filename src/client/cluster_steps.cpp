@@ -14,9 +14,30 @@ constexpr Duration kSlowReadTimeout = std::chrono::seconds(30);
 constexpr Duration kMaxReadRequestTimeout = std::chrono::seconds(90);
 constexpr Duration kImportTimeout = std::chrono::seconds(60);
 constexpr Duration kImportPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kQuorumTimeout = std::chrono::seconds(5);
+constexpr Duration kQuorumPollInterval = std::chrono::milliseconds(25);
 
 /// Wraps an Error of the consumer of records, which is no reason to try another source.
 struct ConsumerFailure : std::nested_exception {};
+
+/// An isolated coordinator counts as current until a timeout expires, but after connection resets the voters elect a
+/// successor at once. So this waits until a majority of them has answered the coordinator of `reply` again.
+/// Returns false if that fails, and nothing if the client gets no answer from the coordinator.
+std::optional<bool> confirm_coordinator(ClientConnection& connection, const StatusReply& reply, Duration call_timeout) {
+  if (has_ended(reply.status.state)) return true;
+  const Member* coordinator = find_coordinator_member(reply);
+  if (coordinator == nullptr) return std::nullopt;
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (std::optional<bool> result;; result = false, std::this_thread::sleep_for(kQuorumPollInterval)) {
+    const Duration elapsed_time = std::chrono::steady_clock::now() - start_time;
+    const auto newest = connection.call(coordinator->address, StatusRequest{.needs_log_head = true}, call_timeout);
+    if (!newest) return result;
+    if (newest->status.coordinator_id != reply.status.coordinator_id) return false;
+    const std::optional<Duration> quorum_age = newest->log_head ? newest->log_head->quorum_age : std::nullopt;
+    if (has_ended(newest->status.state) || (quorum_age && *quorum_age <= elapsed_time)) return true;
+    if (!quorum_age || elapsed_time > kQuorumTimeout) return false;
+  }
+}
 
 /// The steps that the archive has according to the log.
 std::vector<Step> list_logged_archived_steps(const Variables& variables) {
@@ -121,7 +142,7 @@ void Cluster::read_step_from_nodes(Step step, StatusReply& reply, const ClusterR
   if (step > reply.status.committed_step) {
     const bool is_newest = update_to_newest_status(reply);
     const Step committed_step = reply.status.committed_step;
-    if (step > committed_step && !is_newest)
+    if (step > committed_step && !(is_newest && confirm_coordinator(*connection_, reply, kPollTimeout) == true))
       throw_error("step {} may be committed, but {}", step, describe_staleness(reply.status));
     if (step > committed_step)
       throw_error("step {} is not committed: the last committed step is {}", step, committed_step);
@@ -230,6 +251,7 @@ void Cluster::read_step_from_any_source(Step step, const ClusterReader::RecordCo
 }
 
 void Cluster::check_step_is_newest(const StatusReply& reply) {
+  if (confirm_coordinator(*connection_, reply, kPollTimeout) == false) throw Error(describe_staleness(reply.status));
   if (!reply.status.is_coordinator_new || has_ended(reply.status.state)) return;
   // The coordinator's log has every acknowledged commit.
   if (const Member* coordinator = find_coordinator_member(reply)) {

@@ -306,4 +306,13 @@ bool LogReplica::has_quorum_since(TimePoint time) const {
   return 2 * contact_count > count_voters(core_->get_configuration());
 }
 
+std::optional<Duration> LogReplica::find_quorum_age() const {
+  if (get_server() == nullptr || !core_->is_leader()) return std::nullopt;
+  TimePoint quorum_time;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.contact_time > quorum_time && has_quorum_since(*peer.contact_time)) quorum_time = *peer.contact_time;
+  }
+  return platform_.clock.get_time() - quorum_time;
+}
+
 }  // namespace nudge

@@ -81,6 +81,8 @@ class LogReplica {
   [[nodiscard]] Step get_common_history_step() const;
   /// On the leader: true if a majority of the voters has answered a message that was sent after `time`.
   [[nodiscard]] bool has_quorum_since(TimePoint time) const;
+  /// The time since the last instant for which has_quorum_since holds. Empty unless this node is the leader.
+  [[nodiscard]] std::optional<Duration> find_quorum_age() const;
   /// On the leader: true if `server` answers heartbeats while a large message to it is in flight.
   [[nodiscard]] bool is_receiving_entries(NodeId server);
   /// On the leader: true if `server` has just sent a DiskFailureNotice.

@@ -95,7 +95,7 @@ class ReplicatedControlPlane final : public ControlPlane {
     if (!head) return std::nullopt;
     const Step retained_step = options_.find_retained_step ? options_.find_retained_step(*head) : Step{};
     return LogHead{head->position, head->committed_step, head->variables,
-                   std::max(get_status().committed_step, retained_step)};
+                   std::max(get_status().committed_step, retained_step), replica_.find_quorum_age()};
   }
   [[nodiscard]] const RunSettings& get_settings() const override { return feed_.get_settings(); }
   [[nodiscard]] const std::map<std::string, std::string>& get_variables() const override { return variables_; }

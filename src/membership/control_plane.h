@@ -121,7 +121,9 @@ struct LogHead {
   Step committed_step;
   std::map<std::string, std::string> variables;
   Step acknowledged_step;  ///< The last that this node knows to be acknowledged.
-  NUDGE_FIELDS(position, committed_step, variables, acknowledged_step)
+  /// Only on the coordinator: no successor had been elected this long ago.
+  std::optional<Duration> quorum_age;
+  NUDGE_FIELDS(position, committed_step, variables, acknowledged_step, quorum_age)
 };
 
 /// Called in log order, never from inside a ControlPlane method.

@@ -25,5 +25,4 @@ it reads the directories instead.
 
 **Tests.** `tests/test_new_coordinator.py`. Both tests failed before the fix.
 
-**Left alone.** A coordinator that is cut off still counts as current for up to 1.75 s. If resets let the others elect a successor at once, a client
-that reaches only the old one might get a wrong denial in that time. That was read from the code, and not reproduced.
+The former coordinator had [the same bug](isolated-coordinator-denies-a-step.md).
