@@ -15,3 +15,10 @@ reference's digests. The suite releases its ports before the nodes bind them, so
 
 With one more routing message after the first epoch, `LargeEntryTest.ResumeOfSevenNodesEvictsNone` resumed with 3 of 7 members and needed a second epoch 0.12 s later. No node was evicted and
 no step lost. That change was not merged, and the test depends on such timing.
+
+ThreadSanitizer reported that the snapshot of `--audit-fraction` reads a `writes_disjoint` range while a sibling task writes its own bytes of it. That was not run again, for lack of
+time for an instrumented build. The code agrees: `encode_task_snapshot` copies each declared range while other tasks of the patch run. A valid task touches none of the sibling's bytes, and both
+runs of an audit start from the same snapshot, so no wrong result or false verdict should follow. It is still a data race, and has no test.
+
+Offline `status` was said to show `paused` after SIGTERM to a paused run, but `finished` after `stop`. That did not repeat: on 3 nodes the two agreed in each of 4 pairs of runs. Both gave `finished`
+with 2 survivors (with and without an archive, and after the loss of the coordinator), and `paused` with 1, which cannot log the stop. The manual said only that a stopped run is `finished`, and now names the exception.
