@@ -10,10 +10,6 @@ from test_settings import run_to_step
 from test_stored_formats import STORED_RUN_DIRECTORY
 
 
-def mark_expected_failure(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
-
-
 @pytest.mark.parametrize("name", ["campaign", "archive"])
 def test_backup_is_read_with_the_archive_that_it_contains(data_directory, tmp_path, name):
     archive = tmp_path / "campaign"
