@@ -336,6 +336,8 @@ def write_staggered_velocities(path, face_count, has_cell_variable=False, face_c
     {"face_count": 17},
     {"face_count": 17, "face_coordinates": np.linspace(0, 1, 17)},
     {"face_count": 16, "has_cell_variable": True},
+    {"face_count": 16, "has_cell_variable": True, "face_coordinates": np.arange(16) / 16},
+    {"face_count": 16, "has_cell_variable": True, "face_coordinates": np.arange(1, 17) / 16},
 ])
 def test_staggered_dimensions_may_serve_both_axes(path, layout):
     assert_density(path, **write_staggered_velocities(path, **layout))
@@ -343,6 +345,7 @@ def test_staggered_dimensions_may_serve_both_axes(path, layout):
 
 @pytest.mark.parametrize("layout", [
     {"face_count": 17, "face_coordinates": np.linspace(0, 2 * np.pi, 17)},
+    {"face_count": 16, "has_cell_variable": True, "face_coordinates": 2 * np.pi * CENTERS},
     {"face_count": 20},
     {"face_count": 20, "has_cell_variable": True},
 ])

@@ -57,6 +57,14 @@ bool repeats_dimension(const StoredVariable& variable, const std::string& name) 
   return std::ranges::count_if(variable.dimensions, has_name) > 1;
 }
 
+/// True if lower[0] <= upper[0] <= lower[1] <= upper[1] and so on. `lower` has at least as many values as `upper`.
+bool are_alternating(std::span<const double> lower, std::span<const double> upper) {
+  for (std::size_t index = 0; index < upper.size(); ++index) {
+    if (upper[index] < lower[index] || (index + 1 < lower.size() && upper[index] > lower[index + 1])) return false;
+  }
+  return true;
+}
+
 class NetcdfArrays final : public ArrayFile {
  public:
   NetcdfArrays(const std::filesystem::path& path, const ImportedDomain& domain, const std::string& selection)
@@ -279,15 +287,13 @@ class NetcdfArrays final : public ArrayFile {
   [[nodiscard]] bool are_staggered(const StoredDimension& first, const StoredDimension& second) const {
     const auto& [cells, faces] =
         std::minmax(first, second, [](const auto& left, const auto& right) { return left.length < right.length; });
-    if (faces.length == cells.length) return is_repeated_in_any_variable(cells) || is_repeated_in_any_variable(faces);
-    if (faces.length != cells.length + 1) return false;
+    const bool is_periodic = faces.length == cells.length;
+    if (is_periodic && !is_repeated_in_any_variable(cells) && !is_repeated_in_any_variable(faces)) return false;
+    if (faces.length > cells.length + 1) return false;
     const std::vector<double> centers = read_coordinates(cells);
     const std::vector<double> edges = read_coordinates(faces);
     if (centers.size() != cells.length || edges.size() != faces.length) return true;
-    for (std::size_t index = 0; index < centers.size(); ++index) {
-      if (centers[index] < edges[index] || centers[index] > edges[index + 1]) return false;
-    }
-    return true;
+    return are_alternating(edges, centers) || (is_periodic && are_alternating(centers, edges));
   }
 
   [[nodiscard]] bool is_repeated_in_any_variable(const StoredDimension& dimension) const {

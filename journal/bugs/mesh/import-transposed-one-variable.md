@@ -13,8 +13,12 @@ tells which variable has the intended order. A variable such as `a(n, n)` is exe
 `are_staggered` now exempts two dimensions whose lengths differ by one, unless their coordinates do not alternate. With equal lengths it
 needs a variable such as `p(n, n)`, which shows that `n` is no single axis.
 
+A third tester found that any such variable, for example `covariance(r, r)`, let the transposed `source(theta, r)` pass again, even with
+coordinates from 0 to 1 and from 0 to 2 pi. Coordinates must now alternate with equal lengths too, starting with either dimension.
+
 **Cost.** A periodic staggered file with only `u(n, n1)` and `v(n1, n)` of equal lengths is refused, since it cannot be told from a transposed
 one. Conversely, a transposed variable passes if its dimensions differ in length by one, have no coordinates, and are selected to a square.
+It also passes beside a variable such as `p(n, n)` if the lengths are equal and the coordinates are absent or equal.
 
 **Components.** `momentum(momentum_component, y, x)` with 3 components filled a field of 2 without an error. The default match now
 compares the counts. At first it ignored a range such as `momentum_component=0:2` in `import.selection`, and refused that too. Before,
