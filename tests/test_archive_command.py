@@ -3,6 +3,7 @@
 import shutil
 
 from cluster_harness import ENDLESS_STEP_COUNT, EXIT_RESUMABLE, SMALL_WORKLOAD, compute_reference, get_status, run_nudge
+from test_prune_safety import extract_release_run
 
 
 def kill_run(cluster):
@@ -62,3 +63,16 @@ def test_archive_of_another_run_is_refused(tmp_path):
         run_nudge("archive", *options, "--data-dir", tmp_path / "second", "--archive", tmp_path / "first-archive",
                   expected_code=1)
     assert sorted(tmp_path.glob("first-archive/**/*")) == files
+
+
+def test_run_of_release_0_1_is_refused_and_unchanged(tmp_path):
+    extract_release_run(tmp_path)
+    # As if the nodes had been killed before they archived their last step.
+    (tmp_path / "archive/step-0000000005.manifest").unlink()
+    shutil.rmtree(tmp_path / "archive/step-0000000005")
+    files = sorted(tmp_path.glob("**/*"))
+    location = ["--data-dir", tmp_path / "cluster", "--archive", tmp_path / "archive"]
+    assert "release 0.1" in run_nudge("archive", *location, expected_code=1).stderr
+    assert run_nudge("archive", "--check", *location, expected_code=EXIT_RESUMABLE).stdout == (
+        "the archive lacks step 5\n")
+    assert sorted(tmp_path.glob("**/*")) == files

@@ -12,6 +12,7 @@
 #include "client/endpoint_file.h"
 #include "client/stored_cluster.h"
 #include "consensus/log_file.h"
+#include "consensus/record_file.h"
 #include "platform/blocking_call.h"
 #include "platform/directory.h"
 #include "platform/linux_disk.h"
@@ -137,6 +138,17 @@ void check_kept_steps(const std::filesystem::path& archive_directory, const std:
   if (!loss.empty()) throw Error(loss);
 }
 
+/// Only the run's own build can resume it, and one that wrote version 1 of the log reads no later manifest or segment.
+void check_archive_format(const std::filesystem::path& data_directory) {
+  RecordReader reader(
+      read_whole_file(*open_directory_read_only(data_directory), kControlLogFileName).value_or(Buffer{}));
+  if (reader.read_file_header(kControlLogFileName, std::numeric_limits<std::uint32_t>::max()) != 1) return;
+  throw_error(
+      "{} holds a run of release 0.1, which could not read what this build would add to its archive. Resume the run "
+      "with its own build, or continue it with --from",
+      data_directory.string());
+}
+
 }  // namespace
 
 std::string describe_unwritable_archive(const std::filesystem::path& archive_directory) {
@@ -206,6 +218,7 @@ std::optional<std::string> contribute_to_archive(const std::filesystem::path& ar
 
 void archive_killed_node(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory) {
   if (!exists(data_directory / kControlLogFileName)) return;
+  check_archive_format(data_directory);
   const FileHandle lock = lock_stopped_directory(data_directory);
   const StoredCluster stored({data_directory});
   if (!stored.has_run()) return;

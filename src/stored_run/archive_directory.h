@@ -40,7 +40,8 @@ void check_archive_is_complete(const std::filesystem::path& archive_directory,
                                                                TimePoint deadline, bool is_resumable);
 
 /// For the directory of a node that was killed, which this locks meanwhile: adds what a stop would have added to the
-/// archive, and leaves the run's log as it is. Throws Error if the directory is in use, or the archive fails.
+/// archive, and leaves the run's log as it is. Throws Error if the directory is in use or of release 0.1, or if the
+/// archive fails.
 void archive_killed_node(const std::filesystem::path& archive_directory, const std::filesystem::path& data_directory);
 
 /// The steps that stopped nodes must keep until the archive has them: their last one, and the kept ones before it.
