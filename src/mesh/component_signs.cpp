@@ -71,6 +71,7 @@ struct CorrectedComponent {
   double* corrected;
   double* rejected_shares;  ///< May be null.
   int sign;
+  std::bitset<3> axes;
   double moved_amount = 0;
 };
 
@@ -143,14 +144,15 @@ void redistribute_group(std::span<CorrectedComponent> group, std::span<const dou
 
 }  // namespace
 
-void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry, std::bitset<3> axes,
-                             const double* uncorrected, double* corrected, std::vector<double>* rejected_shares) {
+void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry,
+                             std::span<const std::bitset<3>> axes, const double* uncorrected, double* corrected,
+                             std::vector<double>* rejected_shares) {
   const std::size_t cell_count = field.owned_box.count_indices();
   std::vector<CorrectedComponent> components;
   bool has_lost_sign = false;
   for (const int sign : find_component_signs(field, uncorrected)) {
     const std::size_t offset = components.size() * cell_count;
-    components.push_back({uncorrected + offset, corrected + offset, nullptr, sign});
+    components.push_back({uncorrected + offset, corrected + offset, nullptr, sign, axes[components.size()]});
     for (std::size_t cell = 0; sign != 0 && !has_lost_sign && cell < cell_count; ++cell)
       has_lost_sign = components.back().has_lost_sign(cell);
   }
@@ -169,22 +171,25 @@ void redistribute_correction(const FieldSpec& field, const PatchGeometry& geomet
   std::vector<std::vector<CorrectedComponent>> groups(1);
   for (std::size_t index = 0; index < components.size(); ++index)
     (is_separate[index] ? groups.emplace_back() : groups.front()).push_back(components[index]);
-  Box first_cells = field.owned_box;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (axes[axis]) first_cells.upper[axis] = 1;
-  }
-  first_cells.for_each_index([&](const Index& first_cell) {
-    Box slice{first_cell, field.owned_box.upper};
-    for (int axis = 0; axis < 3; ++axis) {
-      if (!axes[axis]) slice.upper[axis] = first_cell[axis] + 1;
-    }
-    for (std::vector<CorrectedComponent>& group : groups)
-      redistribute_group(group, weights, list_cell_offsets(field, find_repair_box(field, group, slice)));
-  });
-  // An oblique flow can have carried the rest to another line.
   for (std::vector<CorrectedComponent>& group : groups) {
-    if (rejected_shares == nullptr)
-      redistribute_group(group, weights, list_cell_offsets(field, find_repair_box(field, group, field.owned_box)));
+    const auto repair_slice = [&](const Box& slice) {
+      redistribute_group(group, weights, list_cell_offsets(field, find_repair_box(field, group, slice)));
+    };
+    std::bitset<3> group_axes;
+    for (const CorrectedComponent& component : group) group_axes |= component.axes;
+    Box first_cells = field.owned_box;
+    for (int axis = 0; axis < 3; ++axis) {
+      if (group_axes[axis]) first_cells.upper[axis] = 1;
+    }
+    first_cells.for_each_index([&](const Index& first_cell) {
+      Box slice{first_cell, field.owned_box.upper};
+      for (int axis = 0; axis < 3; ++axis) {
+        if (!group_axes[axis]) slice.upper[axis] = first_cell[axis] + 1;
+      }
+      repair_slice(slice);
+    });
+    // An oblique flow can have carried the rest to another line.
+    if (rejected_shares == nullptr) repair_slice(field.owned_box);
   }
   if (rejected_shares != nullptr && std::ranges::max(*rejected_shares) == 0) rejected_shares->clear();
 }

@@ -17,14 +17,14 @@ namespace nudge::mesh {
 }
 
 /// Moves the part of a flux correction that has changed the sign of a cell to nearby cells that can take it.
-/// That keeps the weighted integrals, and linear relations. It moves only along `axes`, those of the corrected fluxes,
-/// so that grid lines without a flux between them keep their integrals. Both arrays have the patch's cells by
-/// component.
+/// That keeps the weighted integrals, and linear relations. A component moves only along its `axes`, those of its
+/// corrected fluxes, so that grid lines without a flux between them keep their integrals. Both arrays have the patch's
+/// cells by component.
 ///
 /// What those cells cannot take stays in its cell, unless `rejected_shares` is given. That then gets the removed share
 /// of the correction of each value, or no elements if nothing was removed.
-void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry, std::bitset<3> axes,
-                             const double* uncorrected, double* corrected,
+void redistribute_correction(const FieldSpec& field, const PatchGeometry& geometry,
+                             std::span<const std::bitset<3>> axes, const double* uncorrected, double* corrected,
                              std::vector<double>* rejected_shares = nullptr);
 
 /// Limits the extrapolation of a patch's `stage` from its `base` at a front.

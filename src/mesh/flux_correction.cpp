@@ -15,9 +15,12 @@ bool has_flux_role(const PatchStage& stage, FluxRole role) {
   return std::ranges::any_of(stage.get_links(), [&](const Link& link) { return get_flux_role(stage, link) == role; });
 }
 
-bool has_nonzero_flux(const FieldSpec& spec, const LinkFaces& faces, const OutputView& excess) {
-  return std::ranges::any_of(std::span(excess.get_address(faces.box.lower), spec.count_values(faces.box)),
-                             [](double flux) { return flux != 0; });
+/// Adds the axis of `faces` to the `axes` of each component whose `excess` is not 0.
+void add_corrected_axis(const LinkFaces& faces, const OutputView& excess, std::span<std::bitset<3>> axes) {
+  for (int component = 0; std::cmp_less(component, axes.size()); ++component) {
+    const std::span fluxes(excess.get_address(faces.box.lower, component), faces.box.count_indices());
+    if (std::ranges::any_of(fluxes, [](double flux) { return flux != 0; })) axes[component].set(faces.axis);
+  }
 }
 
 /// Takes the fluxes from face fields.
@@ -245,10 +248,10 @@ void FluxCorrection::apply_fluxes(const PatchStage& stage, TaskContext& task) co
   const bool keeps_signs = follows_stages && needs_sign_limits(spec);
   thread_local std::vector<double> buffer, uncorrected;
   if (keeps_signs) uncorrected.assign(state.origin, state.origin + spec.count_values(spec.owned_box));
-  std::bitset<3> corrected_axes;
+  std::vector<std::bitset<3>> corrected_axes(keeps_signs ? spec.component_count : 0);
   for_each_sender([&](const Link& link, const LinkFaces& faces) {
     const OutputView excess = compute_excess(stage, task, link, buffer);
-    if (keeps_signs && has_nonzero_flux(spec, faces, excess)) corrected_axes.set(faces.axis);
+    add_corrected_axis(faces, excess, corrected_axes);
     faces.add_fluxes(spec, stage.get_geometry(), excess, state);
   });
   std::vector<double> rejected_shares;
@@ -292,7 +295,7 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
   for (const auto& [link, message] : messages) saved_cells.save_box(LinkFaces(stage, *link, fluxes_).get_cells());
   std::vector<double> buffer, uncorrected;
   if (!spec.is_admissible) uncorrected.assign(state.origin, state.origin + spec.count_values(spec.owned_box));
-  std::bitset<3> corrected_axes;
+  std::vector<std::bitset<3>> corrected_axes(spec.component_count);
   for (const auto& [link, message] : messages) {
     const LinkFaces faces(stage, *link, fluxes_);
     const FieldSpec& flux = fluxes_[faces.axis];
@@ -304,7 +307,7 @@ void FluxCorrection::apply_rejected_fluxes(const PatchStage& stage, TaskContext&
       apply_transform(topology, *connection, flux,
                       {state_, true, faces.is_upper, stage.get_geometry(), faces.box, excess});
     }
-    if (has_nonzero_flux(spec, faces, excess)) corrected_axes.set(faces.axis);
+    add_corrected_axis(faces, excess, corrected_axes);
     faces.add_fluxes(spec, stage.get_geometry(), excess, state);
   }
   // The amount that returns can have left the cell at the face in the second substep.

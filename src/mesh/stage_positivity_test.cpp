@@ -84,7 +84,8 @@ struct AdvectionProgram {
           for (int component = 0; component < options.component_count; ++component) {
             const double lower = u(shift_index(face, axis, -1), component), upper = u(face, component);
             min_input = std::min({min_input, lower, upper});
-            flux(face, component) = velocity[axis] * (lower + downwind_share * (upper - lower));
+            const double speed = has_axis_per_component && axis != component ? 0 : velocity[axis];
+            flux(face, component) = speed * (lower + downwind_share * (upper - lower));
           }
         });
       };
@@ -103,6 +104,7 @@ struct AdvectionProgram {
   double courant_number = 0.95;
   double downwind_share = 0;
   std::array<double, 2> velocity{1, 0};
+  bool has_axis_per_component = false;  ///< Component i moves only along axis i.
   FieldOptions options{.halo_width = 1};
   RefinementCriterion criterion = create_half_space_criterion(0, 0.24);
   std::function<double(const Point&, int component)> profile;
@@ -145,6 +147,19 @@ TEST(StagePositivity, KeepsRandomFractionsPositiveWithTheirSumAndIntegral) {
   }
 }
 
+/// Of component 0, in patches of 4 by 4 cells.
+std::array<double, 16> integrate_root_rows(const StepSnapshot& step, Field field) {
+  std::array<double, 16> integrals{};
+  for (const PatchSnapshot& patch : step.patches) {
+    const PatchLocation& location = patch.get_location();
+    for (int cell = 0; cell < 16; ++cell) {
+      integrals.at((4 * location.position[1] + cell / 4) >> location.level) +=
+          std::ldexp(patch.get_values(field)[cell], -2 * location.level);
+    }
+  }
+  return integrals;
+}
+
 TEST(StagePositivity, KeepsTheIntegralOfEachRowWithoutAFluxBetweenRows) {
   for (int seed = 0; seed < 20; ++seed) {
     const auto get_value = [=](const Point& point, int) {
@@ -154,19 +169,27 @@ TEST(StagePositivity, KeepsTheIntegralOfEachRowWithoutAFluxBetweenRows) {
     // This scheme undershoots behind a front, so the flux corrections change signs.
     AdvectionProgram program{.downwind_share = 0.3, .profile = get_value};
     const std::vector<StepSnapshot> steps = program.run_steps(20);
-    const auto integrate_root_rows = [&](const StepSnapshot& step) {
-      std::array<double, 16> integrals{};
-      for (const PatchSnapshot& patch : step.patches) {
-        const PatchLocation& location = patch.get_location();
-        for (int cell = 0; cell < 16; ++cell) {
-          integrals.at((4 * location.position[1] + cell / 4) >> location.level) +=
-              std::ldexp(patch.get_values(program.state)[cell], -2 * location.level);
-        }
-      }
-      return integrals;
+    EXPECT_THAT(integrate_root_rows(steps.back(), program.state),
+                testing::Pointwise(testing::DoubleNear(1e-13), integrate_root_rows(steps[2], program.state)))
+        << seed;
+  }
+}
+
+TEST(StagePositivity, KeepsTheIntegralOfEachRowBesideAComponentThatCrossesRows) {
+  for (int seed = 0; seed < 40; ++seed) {
+    const auto get_value = [=](const Point& point, int component) {
+      const double x = hash_to_unit({seed, component, 0}), y = hash_to_unit({seed, component, 1});
+      return std::hypot(point[0] - x, point[1] - y) < 0.3 ? 1.0 : 0.0;
     };
-    EXPECT_THAT(integrate_root_rows(steps.back()),
-                testing::Pointwise(testing::DoubleNear(1e-13), integrate_root_rows(steps[2])))
+    AdvectionProgram program{.downwind_share = 0.3,
+                             .velocity = {1, 1},
+                             .has_axis_per_component = true,
+                             .options = {.halo_width = 1, .component_count = 2},
+                             .criterion = create_random_criterion(seed),
+                             .profile = get_value};
+    const std::vector<StepSnapshot> steps = program.run_steps(12);
+    EXPECT_THAT(integrate_root_rows(steps.back(), program.state),
+                testing::Pointwise(testing::DoubleNear(1e-13), integrate_root_rows(steps[2], program.state)))
         << seed;
   }
 }

@@ -25,3 +25,16 @@ before. Only what the lines of that patch cannot take either goes to neighboring
 **Cost.** Each corrected face is scanned for a flux other than 0. The rest runs only in a patch that lost a sign.
 
 **Test.** `KeepsTheIntegralOfEachRowWithoutAFluxBetweenRows` fails without the fix.
+
+## Components with different axes
+
+**Found by** another model tester, in a review of that fix. One component moved along x and another along y, like two beams. In 2 of 24 random programs, the rows of the first
+exchanged up to 2e-6, against 2e-17 without any repair.
+
+**Cause.** The axes with a correction were collected over all components.
+
+**Fix.** Each component has its own axes, and those 24 programs keep their rows to 2e-17. Components that move by the same shares, because they look related, still use all of their axes.
+
+**Cost.** One small allocation for each corrected patch of a subcycle with stages.
+
+**Test.** `KeepsTheIntegralOfEachRowBesideAComponentThatCrossesRows` fails without the fix, by up to 2e-4.
