@@ -254,7 +254,9 @@ exit_if_job_ends() {
   state=$(get_job_state) && [[ $state != RUNNING ]] || return 0
   for pid in $(jobs -p); do kill -KILL "$pid"; done 2>/dev/null
   # Slurm starts no further step, so the script can no longer restart the nodes to archive their disks. A node that is
-  # still starting may exit without having done so.
+  # still starting may exit without having done so. One without a quorum exits only after most of KillWait, so the
+  # unlocked directories come first.
+  if has_live_node && ! has_control_file settled; then (archive_disks) >/dev/null || true; fi
   while has_live_node; do sleep 0.5; done
   archive_remaining_commits
   exit 0
@@ -341,7 +343,8 @@ run_host_monitors() {
 
 # Waits up to 30 s until the directory $1 has $2 files, which the tasks of the step $3 create.
 wait_for_step_start() {
-  for _ in {1..300}; do
+  local deadline=$((SECONDS + 30))
+  while ((SECONDS < deadline)); do
     (($(find "$1" -type f | wc --lines) < $2)) || return 0
     sleep 0.1
   done

@@ -62,3 +62,22 @@ def test_monitor_leaves_no_child_that_holds_its_output(tmp_path: Path, signal_nu
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(monitor.pid, signal.SIGKILL)
+
+
+def test_wait_for_a_step_ends_after_30_s_although_each_poll_is_slow(tmp_path: Path) -> None:
+    commands = ("set -euo pipefail\n" + extract_functions("wait_for_step_start")
+                + f'sleep() {{ echo poll; SECONDS=$((SECONDS + 10)); }}; wait_for_step_start "{tmp_path}" 1 monitor')
+    result = subprocess.run(["bash", "-c", commands], capture_output=True, text=True, timeout=TIMEOUT_S, check=True)
+    assert 1 <= result.stdout.count("poll") <= 3
+    assert "has not started on all hosts within 30 s" in result.stderr
+
+
+def test_monitor_archives_dead_nodes_before_the_live_ones_exit(tmp_path: Path) -> None:
+    """A node without a quorum waits for the others' heartbeats to end, which takes most of the default KillWait."""
+    commands = (extract_functions("exit_if_job_ends", "archive_remaining_commits")
+                + 'get_job_state() { echo COMPLETING; }; has_control_file() { false; }\n'
+                + "has_live_node() { [[ ! -e node-exited ]]; }; sleep() { touch node-exited; }\n"
+                + "archive_disks() { if has_live_node; then echo live; false; else echo exited; fi >>calls; }\n"
+                + "set -e; control_directory=. archive_directory=.; exit_if_job_ends")
+    subprocess.run(["bash", "-c", commands], cwd=tmp_path, timeout=TIMEOUT_S, check=True)
+    assert (tmp_path / "calls").read_text().split() == ["live", "exited"]

@@ -19,6 +19,16 @@ If the archive keeps failing, the end takes all of `KillWait`. Two hosts that re
 **Tests.** On Slurm 22.05, `test_job_on_one_host_that_ends_during_a_restart_archives_its_commits`, `test_job_that_ends_just_after_a_reboot_archives_its_commits`,
 `test_job_that_ends_archives_the_dead_nodes_of_hosts_with_a_live_one` and `test_job_that_ends_retries_the_archive_of_dead_nodes` failed with the former script.
 
+## Two faults of this fix under load
+
+A model developer found them in a CI run at a load of 450, in which five tests on Slurm failed. All five passed again at a load of 200.
+
+- **The monitors waited for 25 of the 30 s of `KillWait`.** A live node without a quorum exits only after the others' heartbeats have ended, and the monitors
+  waited for that exit. With little load the remaining 5 s sufficed. A monitor now first archives the directories that no node has locked.
+  `test_monitor_archives_dead_nodes_before_the_live_ones_exit` fails without that.
+- **The wait for the monitors had no bound in time.** Slurm took 22 s to start one of their steps, and `srun` gave it up. The script then polled 300 times, which was meant to take 30 s,
+  and had not started the nodes after 180 s. It now uses the clock. `test_wait_for_a_step_ends_after_30_s_although_each_poll_is_slow` fails without that.
+
 ## Open: archiving that outlasts `KillWait`
 
 After `KillWait`, Slurm kills every process of the job, starts no further step, and may erase the local directories. A job can change neither that time nor the decision,
