@@ -114,3 +114,7 @@ Model testers that had not changed them compared each with 3d69ded9.
 | `KeepsTheSecondOrderInTheMeanBesidePositiveNoise` | Its ratio of 16 relied on a large coarse error, and became a bound on both errors. | Stricter in both errors. The first form admitted a ratio of 10, so its factor fell from 1.6 to 1.1, which gives 14.5. |
 | `AuditGuardsEachBlockOnceAndKeepsNoCopy`, `start_run_with_spill_fault` | The block is filled with ones, and the helper has a step count. | As strict. The tests of memory in RAM assert 150 MiB, as before, although the bound is 100. |
 | `test_stalls.py` | It had passed without the health monitor, and now waits for a decision. | Stricter. |
+| `test_stopped_cluster_retention_and_corruption` | It has one field, and asserts that the bytes to corrupt exist. | As strict. |
+| `test_monitor_leaves_no_child_that_holds_its_output` | It also sends SIGKILL. | Stricter about the output. It does not cover `monitor_host`, or the kill of the monitor's children. |
+| The descriptor counts, and `test_cluster_growth.py` | They count all kinds of descriptors again, and bound each step's callback. | Stricter. The callback's original factor of 2 is an expected failure. |
+| The tests of call probes | They went with the probes, and the bugs that those had fixed are expected failures again. | Weaker than with the probes, and as at 3d69ded9. Two new expected failures lost a quorum check and a limit of 7 kills. |
