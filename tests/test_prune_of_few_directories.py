@@ -38,6 +38,17 @@ def test_last_intact_step_stays(data_directory, tmp_path, is_resumed):
             == export_reference(SMALL_WORKLOAD, SCALE, 5, tmp_path / "reference"))
 
 
+def test_directory_may_lack_records_after_the_cluster_has_shrunk(data_directory):
+    """So it is if a node exits at the end of a run just before the others, which then begin an epoch without it."""
+    for node_count in (4, 3):
+        run_nudge("run", SMALL_WORKLOAD, "--nodes", node_count, "--scale", SCALE, "--data-dir", data_directory,
+                  "--steps", 6)
+    for path in data_directory.glob("n00/*.segment"):
+        path.unlink()
+    output = run_nudge("prune", "--data-dir", data_directory / "n00", "--keep-last", 1).stdout
+    assert "the next resume deletes the steps up to 5" in output
+
+
 def test_resume_deletes_the_steps(start_cluster, data_directory):
     run_to_step(data_directory, 6)
     output = run_nudge("prune", "--data-dir", data_directory / "n05", "--keep-last", 1).stdout

@@ -95,6 +95,7 @@ StoppedRun::StoppedRun(const std::vector<std::filesystem::path>& data_directorie
     if (log.state->position < newest_position) continue;
     newest_position = log.state->position;
     is_loss_possible_ = may_lack_newest_step(*log.state);
+    has_later_epoch_ = log.state->base_step >= log.state->committed_step;
   }
   std::vector<std::filesystem::path> paths = data_directories;
   has_given_archive_ = !archive_directory.empty();
@@ -135,7 +136,8 @@ bool StoppedRun::check_newest_step() {
   // The nodes lack the newest step only if the run has continued from it in an archive.
   const std::string loss = stored_->verify_on_nodes(stored_->read_commit(step)).value_or(StepVerification{}).loss;
   if (loss.empty()) return true;
-  const bool has_copy_of_each_record = directories_.size() + kReplicaCount > member_count_;
+  const bool has_copy_of_each_record =
+      has_later_epoch_ ? has_all_directories() : directories_.size() + kReplicaCount > member_count_;
   if (!has_copy_of_each_record && !is_loss_possible_) return false;
   if (has_all_directories()) throw_error("nothing is deleted, because the newest step {} is damaged: {}", step, loss);
   throw_error(

@@ -43,6 +43,8 @@ class StoppedRun {
   std::size_t member_count_ = kMinNodeCount;
   bool has_given_archive_ = false;
   bool is_loss_possible_ = false;  ///< See may_lack_newest_step.
+  /// True if the last epoch began after the newest step, whose copies may then be on more than `member_count_` nodes.
+  bool has_later_epoch_ = false;
   std::unique_ptr<StoredCluster> stored_;
   StatusReply status_;
 };

@@ -21,3 +21,7 @@ valid for later invocations. Such a resume still shows `running` for a moment, w
 the host's copies of the newest step.
 
 **Tests.** `test_last_intact_step_stays` and `test_resume_deletes_the_steps` failed without the fix.
+
+**A false refusal.** A model developer saw `test_prune_rule_of_a_node_that_joins_the_resume_late_is_adopted` fail under load. One of its 4 nodes had exited first, and the
+others had begun an epoch of 3 after the last step. `prune` concluded from that count that every directory must hold the whole step, and called it damaged. The count now
+proves nothing if the epoch is later than the step, so the deletion waits for the resume. `test_directory_may_lack_records_after_the_cluster_has_shrunk` fails without the fix.
