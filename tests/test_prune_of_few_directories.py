@@ -4,6 +4,7 @@ import pytest
 
 from cluster_harness import SMALL_WORKLOAD, export_reference, export_step, run_nudge, wait_until
 from test_kept_steps import list_steps
+from test_reported_state import NodeProcesses
 
 NODE_COUNT = 6
 SCALE = 3
@@ -38,14 +39,16 @@ def test_last_intact_step_stays(data_directory, tmp_path, is_resumed):
             == export_reference(SMALL_WORKLOAD, SCALE, 5, tmp_path / "reference"))
 
 
-def test_directory_may_lack_records_after_the_cluster_has_shrunk(data_directory):
+def test_directory_may_lack_records_after_the_cluster_has_shrunk(processes, data_directory):
     """So it is if a node exits at the end of a run just before the others, which then begin an epoch without it."""
-    for node_count in (4, 3):
-        run_nudge("run", SMALL_WORKLOAD, "--nodes", node_count, "--scale", SCALE, "--data-dir", data_directory,
-                  "--steps", 6)
-    for path in data_directory.glob("n00/*.segment"):
+    cluster = NodeProcesses(processes, data_directory, 4)
+    cluster.start_nodes(range(4), "--nodes", 4, step_count=6)
+    cluster.wait_for_exits(0)
+    cluster.start_nodes(range(3), "--nodes", 3, step_count=6)
+    cluster.wait_for_exits(0)
+    for path in cluster.get_directory(0).glob("*.segment"):
         path.unlink()
-    output = run_nudge("prune", "--data-dir", data_directory / "n00", "--keep-last", 1).stdout
+    output = run_nudge("prune", "--data-dir", cluster.get_directory(0), "--keep-last", 1).stdout
     assert "the next resume deletes the steps up to 5" in output
 
 
