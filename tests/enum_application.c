@@ -5,7 +5,8 @@
 #include <string.h>
 
 static int get_value(const char* argument) {
-  return strcmp(getenv("ENUM_ARGUMENT"), argument) == 0 ? atoi(getenv("ENUM_VALUE")) : 0;
+  const char* selected_argument = getenv("ENUM_ARGUMENT");
+  return selected_argument != NULL && strcmp(selected_argument, argument) == 0 ? atoi(getenv("ENUM_VALUE")) : 0;
 }
 
 static const char* get_string(const char* argument) { return get_value(argument) ? NULL : "text"; }
@@ -33,7 +34,7 @@ static void create_application(const nudge_options* options, nudge_setup* setup,
   if (get_value("error_message")) nudge_raise_error(NULL);
   nudge_add_configuration(setup, get_string("configuration_name"), get_string("configuration_value"));
   nudge_set_kernel_name(setup, 0, get_string("kernel_name"));
-  nudge_find_override(options, get_string("override_key"));
+  if (get_value("override_key")) nudge_find_override(options, NULL);
   application->step_count = 2;
   application->initial_patch_count = 3;
   application->initialize_patch = initialize_patch;
